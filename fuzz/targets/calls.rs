@@ -40,7 +40,7 @@ use tidewater_protocol::{Call, Method, NodeKind, RegionId, Role, codec};
 use tidewater_simulator::cluster::Cluster;
 use tokio::time::{sleep, timeout};
 
-const PATIENCE: Duration = Duration::from_millis(300);
+const TIMEOUT: Duration = Duration::from_millis(300);
 
 struct Attacker<'a> {
     dice: Dice<'a>,
@@ -57,8 +57,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| on_cluster(2, async |cluster| {
         attacker.strike().await;
     }
     // This gives the other region time to try to copy what was saved.
-    sleep(PATIENCE).await;
-    let client = honest.client.with_timeout(PATIENCE);
+    sleep(TIMEOUT).await;
+    let client = honest.client.with_timeout(TIMEOUT);
     for name in ["/a", "/b"] {
         _ = client.get(name).await;
     }
@@ -95,7 +95,7 @@ impl Attacker<'_> {
             Method::AwaitSnapshot => self.call::<AwaitSnapshot>(Meta).await,
             Method::Locate => self.call::<Locate>(Meta).await,
             Method::GetPresentAccess => {
-                self.call::<tidewater_protocol::heirs::GetPresentAccess>(Meta).await
+                self.call::<tidewater_protocol::successors::GetPresentAccess>(Meta).await
             }
             Method::GetLayout => self.call::<GetLayout>(Meta).await,
             Method::Mutate => self.call::<Mutate>(Meta).await,
@@ -163,7 +163,7 @@ impl Attacker<'_> {
         }
         let peer = self.peers.at(node.name());
         peer.notify(&call);
-        _ = timeout(PATIENCE, peer.call(&call)).await;
+        _ = timeout(TIMEOUT, peer.call(&call)).await;
         node.tamper(|_| ());
     }
 }

@@ -9,7 +9,7 @@ use tidewater_client::{Client, Discards};
 use crate::process::{PerProcess, wait};
 
 /// How long an exit waits for that in an outage. A guess, above a failover.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 static OF_CLIENTS: PerProcess<Mutex<Vec<Discards>>> = PerProcess::new();
 
@@ -33,7 +33,7 @@ fn before_exit(py: Python<'_>) -> PyResult<()> {
     let all = std::mem::take(&mut *all.lock().unwrap_or_else(PoisonError::into_inner));
     let began = Instant::now();
     for discards in all {
-        wait(py, discards.until_sent(PATIENCE.saturating_sub(began.elapsed())))?;
+        wait(py, discards.until_sent(TIMEOUT.saturating_sub(began.elapsed())))?;
     }
     Ok(())
 }

@@ -21,7 +21,7 @@ pub fn of_stat<'py>(py: Python<'py>, path: &OsStr, stat: Stat) -> PyResult<Info<
     info.set_item(intern!(py, "mtime"), stat.times.mtime_ns as f64 / 1e9)?;
     if let Id::File(id) = stat.id {
         // A listing at one instant has no other to give a user.
-        info.set_item(intern!(py, "id"), id.veiled().to_string())?;
+        info.set_item(intern!(py, "id"), id.redacted().to_string())?;
     }
     Ok(info)
 }

@@ -12,7 +12,7 @@ from contextlib import contextmanager
 
 import fsspec
 import pytest
-from workers import FORK, PATIENCE_SECONDS, forked
+from workers import FORK, TIMEOUT_SECONDS, forked
 
 
 @pytest.fixture
@@ -28,7 +28,7 @@ def errno_of(call):
 
 def until_served(call):
     """Repeats a call that does no harm twice, for as long as the cluster cannot serve it."""
-    deadline = time.monotonic() + PATIENCE_SECONDS
+    deadline = time.monotonic() + TIMEOUT_SECONDS
     while True:
         try:
             return call()
@@ -217,7 +217,7 @@ def test_forked_workers_publish_and_read_while_nodes_are_killed(cluster, fs, hom
             assert fs.cat_ranges(paths, None, None) == list(map(contents, names))
 
     def wait_for_progress():
-        before, deadline = published[:], time.monotonic() + PATIENCE_SECONDS
+        before, deadline = published[:], time.monotonic() + TIMEOUT_SECONDS
         while any(now < then + 5 for now, then in zip(published, before)):
             assert time.monotonic() < deadline
             time.sleep(0.01)

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import fsspec
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from test_faults import until_served
-from workers import PATIENCE_SECONDS
+from workers import TIMEOUT_SECONDS
 
 
 def prepare_past(fs, top):
@@ -122,7 +122,7 @@ def test_every_change_does_what_it_would_in_the_primary_or_is_refused(cluster, f
             return getattr(error, "errno", None) or type(error)
 
     def outcome_once_served(at, name, top):
-        deadline = time.monotonic() + PATIENCE_SECONDS
+        deadline = time.monotonic() + TIMEOUT_SECONDS
         while (result := outcome(at, name, top)) in REFUSALS and time.monotonic() < deadline:
             time.sleep(0.05)
         return result

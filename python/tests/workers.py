@@ -6,7 +6,7 @@ from contextlib import contextmanager
 FORK = multiprocessing.get_context("fork")
 
 # Only a worker that hangs takes this long.
-PATIENCE_SECONDS = 120
+TIMEOUT_SECONDS = 120
 
 
 @contextmanager
@@ -18,7 +18,7 @@ def forked(work, arguments):
     try:
         yield
         for child in children:
-            child.join(PATIENCE_SECONDS)
+            child.join(TIMEOUT_SECONDS)
         assert [child.exitcode for child in children] == [0] * len(children)
     finally:
         for child in children:

@@ -3,7 +3,7 @@ import contextlib, os, shutil, signal, struct, subprocess, threading, time
 from fcntl import LOCK_EX
 
 from clients import now
-from faults import PATIENCE, fault
+from faults import TIMEOUT, fault
 from partial import library
 from rig import BINARY
 from rounds import REGIONS, Round, arrived, need
@@ -148,13 +148,13 @@ def lose_lock_file(n):
     n.note("pause", paused.point.name)
     paused.process.send_signal(signal.SIGSTOP)
     asleep.set()
-    deadline = now() + PATIENCE
+    deadline = now() + TIMEOUT
     n.record.duty("L5", "lock-outlives-a-silent-mount", all(taken.acquire(timeout=max(0, deadline - now())) for _ in ways))
     paused.process.send_signal(signal.SIGCONT)
     n.note("resume", paused.point.name)
     awake.set()
     for thread in threads:
-        thread.join(PATIENCE)
+        thread.join(TIMEOUT)
 
 
 @fault(1)

@@ -3,7 +3,7 @@ import contextlib, http.client, os, pty, socket, subprocess, time
 
 import pieces
 from clients import now
-from faults import PATIENCE, fault
+from faults import TIMEOUT, fault
 from programs import INTRUDER, OWNER
 from relay import Relay, tls
 from rig import BINARY, given
@@ -22,7 +22,7 @@ def arena(n):
 
 def catch_up(n):
     for region in REGIONS:
-        n.cluster.run("sync", "--timeout", f"{PATIENCE}s", region=region)
+        n.cluster.run("sync", "--timeout", f"{TIMEOUT}s", region=region)
 
 
 def new_piece(n, size):
@@ -190,7 +190,7 @@ def hostile_names(n):
             _, _, address, token = console.stdout.readline().strip().replace("#token=", "").split("/")
             for path in "/api/overview", f"/api/directory?path={top}", f"/api/file?path={top}/plain", f"/api/file?path={top}/%3Cimg%20src=x%3E", f"{top}/plain":
                 for method, shown in ("GET", token), ("GET", token[:-1]), ("GET", ""), ("DELETE", token), ("PUT", token), ("POST", ""):
-                    connection = http.client.HTTPConnection(address, timeout=PATIENCE)
+                    connection = http.client.HTTPConnection(address, timeout=TIMEOUT)
                     connection.request(method, path, headers={"Authorization": f"Bearer {shown}"} if shown else {})
                     response = connection.getresponse()
                     page = response.read().decode(errors="replace")

@@ -5,7 +5,7 @@ import time
 from typing import Any
 
 from clients import Client, now
-from faults import PATIENCE, Nemesis, page
+from faults import TIMEOUT, Nemesis, page
 from rig import within
 from rounds import Round, story
 
@@ -52,7 +52,7 @@ def resumed(n: Nemesis, region: str) -> None:
     with Round(n.world, "service") as r:
         for mount in [mount for mount in r.mounts if mount.region == region and nodes]:
             reader = r.process(mount)
-            value = within(PATIENCE, uses_them)
+            value = within(TIMEOUT, uses_them)
             n.record.saw("mount-gives-up-datagrams", "R2", value=value, due=True, mount=reader.name)
 
 

@@ -5,7 +5,7 @@ from datetime import datetime, timezone
 import pieces
 from accidents import DAY, clocks
 from clients import TOP, now
-from faults import PATIENCE
+from faults import TIMEOUT
 from rig import BINARY, given, within
 from rounds import REGIONS
 
@@ -26,26 +26,26 @@ def save(n, path, region="east", size=300_000):
 
 def saved(n, path, region="east", size=300_000):
     contents = []
-    given(within(PATIENCE, lambda: contents.append(save(n, path, region, size)) or contents[-1]), f"{path} could not be saved")
+    given(within(TIMEOUT, lambda: contents.append(save(n, path, region, size)) or contents[-1]), f"{path} could not be saved")
     return contents[-1]
 
 
 def settle(n, *regions):
     for region in regions or REGIONS:
-        n.cluster.run("sync", "--contents", "--timeout", f"{PATIENCE}s", region=region)
+        n.cluster.run("sync", "--contents", "--timeout", f"{TIMEOUT}s", region=region)
 
 
-def survives(n, promise, tag, region, path, due, patience=PATIENCE):
+def survives(n, promise, tag, region, path, due, timeout=TIMEOUT):
     """Records the first answer for `path` that is not "retry"."""
     tries = []
-    within(patience, lambda: tries.append(n.cluster.attempt("cat", path, region=region)) or tries[-1].returncode != 75)
+    within(timeout, lambda: tries.append(n.cluster.attempt("cat", path, region=region)) or tries[-1].returncode != 75)
     value = pieces.decode(tries[-1].stdout) if tries[-1].returncode == 0 else tries[-1].stderr.decode()[-200:]
     n.record.add("survivor", promise=promise, tag=tag, region=region, path=path, due=due, value=value, t1=now())
     return value == due
 
 
 def succeeds(n, promise, tag, *args, region="east"):
-    done = n.cluster.attempt(*args, "--timeout", f"{PATIENCE}s", region=region)
+    done = n.cluster.attempt(*args, "--timeout", f"{TIMEOUT}s", region=region)
     return n.record.duty(promise, tag, done.returncode == 0, done.stderr.decode()[-400:])
 
 
@@ -75,7 +75,7 @@ def lost_spans(n):
     for snapshot in n.cluster.json("snapshot", "list"):
         succeeds(n, "N6", "snapshot-not-deleted", "snapshot", "delete", snapshot["name"])
     n.cluster.run("rm", "-r", TOP, "/bench", "/.s3", *files)
-    n.record.duty("H5", "room-not-freed", within(2 * PATIENCE, lambda: max(used()) < 24_000_000 or time.sleep(2)), str(used()))
+    n.record.duty("H5", "room-not-freed", within(2 * TIMEOUT, lambda: max(used()) < 24_000_000 or time.sleep(2)), str(used()))
 
 
 @finale
@@ -147,7 +147,7 @@ def diverged_region(n):
     n.record.duty("O10", "old-tree-served-before-vouch", done.returncode == 75, f"{done.returncode}: {done.stderr.decode()[-200:]}")
     n.admin("vouch", "--accept-loss", *voters)
     survives(n, "O10", "vouch-loses-older-files", "east", "/earlier", earlier)
-    n.record.duty("O10", "divergence-not-reported", within(PATIENCE, lambda: b"DIVERGED" in n.cluster.attempt("status").stdout))
+    n.record.duty("O10", "divergence-not-reported", within(TIMEOUT, lambda: b"DIVERGED" in n.cluster.attempt("status").stdout))
     n.cluster.attempt("admin", "set", "--retention", "2s", "--abandon-after", "5s", "--scrub-period", "10s")
     time.sleep(30)
     all(survives(n, "P6d", "diverged-file-erased", region, path, due) for region in REGIONS[1:] for path, due in later.items())

@@ -3,7 +3,7 @@ import contextlib, hashlib, itertools, json, os, re, shutil, subprocess, sys, ti
 
 import pieces
 from attacks import dial
-from faults import PATIENCE, fault
+from faults import TIMEOUT, fault
 from relay import Relay, tls, wire_version
 from rig import BINARY, Cluster, given, within
 from rounds import REGIONS, Round, need
@@ -56,9 +56,9 @@ def digests(directory):
 
 
 def last_words(config, log):
-    """What a node says until it ends. One that goes on is killed a little after it has spoken of a format, or when patience is up."""
+    """What a node says until it ends. One that goes on is killed a little after it has spoken of a format, or when the time is up."""
     with open(log, "w") as file, subprocess.Popen([BINARY, "node", config], stdout=file, stderr=file) as node:
-        within(PATIENCE / 2, lambda: node.poll() is not None or re.search("format|version", log.read_text()))
+        within(TIMEOUT / 2, lambda: node.poll() is not None or re.search("format|version", log.read_text()))
         with contextlib.suppress(subprocess.TimeoutExpired):
             node.wait(3)
         node.kill()
@@ -120,7 +120,7 @@ def fill_a_cluster(record):
             return done
 
         def goes_on(*words):
-            done = c.attempt(*words, "--timeout", f"{PATIENCE}s")
+            done = c.attempt(*words, "--timeout", f"{TIMEOUT}s")
             record.saw("full-cluster-stops", "O8", value=done.returncode, due=0, words=words, said=done.stderr.decode()[-300:])
 
         def compare():
@@ -158,14 +158,14 @@ def fill_a_cluster(record):
         files["/moved"], _ = files.pop("/f1"), files.pop("/f2")
         victim, *others = c.nodes(role="storage")
         c.kill(victim["name"]), shutil.rmtree(victim["data_dir"]), c.start(victim["name"])
-        rebuilt = c.attempt("admin", "wait-healthy", "--despite", "a-full-cluster", "--timeout", f"{PATIENCE}s")
+        rebuilt = c.attempt("admin", "wait-healthy", "--despite", "a-full-cluster", "--timeout", f"{TIMEOUT}s")
         record.saw("repair-sticks-in-a-full-cluster", "O8", value=rebuilt.returncode, due=0, said=rebuilt.stderr.decode()[-300:])
         stopped = [node["name"] for node in others[:2]]
         c.kill(*stopped)
         compare()
         c.start(*stopped)
         goes_on("rm", *files), goes_on("admin", "set", "--retention", "1s")
-        has_room = within(PATIENCE, lambda: save("/again", "again:2000000", False).returncode == 0 or time.sleep(1))
+        has_room = within(TIMEOUT, lambda: save("/again", "again:2000000", False).returncode == 0 or time.sleep(1))
         record.saw("full-cluster-stays-full", "O8", value=has_room, due=True)
 
 
@@ -180,7 +180,7 @@ def fill_metadata_disks(record):
             stack.callback(subprocess.run, ["umount", "-l", data])
             subprocess.run(["cp", "-aT", aside, data], check=True)
             c.start(node["name"])
-            c.run("admin", "wait-healthy", "--timeout", f"{PATIENCE}s")
+            c.run("admin", "wait-healthy", "--timeout", f"{TIMEOUT}s")
         for number in range(100):
             done = c.attempt("put", "-", f"/f{number}", data=pieces.encode(f"p{number}:500"))
             if done.returncode:
@@ -200,4 +200,4 @@ def fill_metadata_disks(record):
         record.saw("full-disk-ends-a-node", "O14", value=[node["name"] for node in c.nodes() if not node["pid"]], due=[])
         for node in voters:
             os.unlink(f"{node['data_dir']}/ballast")
-        record.saw("full-cluster-stays-full", "O14", value=within(PATIENCE, lambda: c.attempt("mkdir", "/again").returncode == 0), due=True)
+        record.saw("full-cluster-stays-full", "O14", value=within(TIMEOUT, lambda: c.attempt("mkdir", "/again").returncode == 0), due=True)

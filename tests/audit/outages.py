@@ -3,7 +3,7 @@ import contextlib, fcntl, os, shutil, signal, subprocess, threading, time
 
 import programs
 from clients import Failed, Process, now
-from faults import PATIENCE, fault
+from faults import TIMEOUT, fault
 from finales import survives
 from jobs import MOST_OVERTAKINGS, OVERTAKEN, overtakings
 from relay import Relay
@@ -38,7 +38,7 @@ class Cast:
             cue.release()
 
     def wait(self):
-        deadline = now() + 2 * PATIENCE
+        deadline = now() + 2 * TIMEOUT
         for _ in range(self.busy):
             self.waiting.acquire(timeout=max(0, deadline - now()))
 
@@ -73,7 +73,7 @@ def kill_saving_mount(n):
         with writer.call("save", "f", pieces=list(written), how=how, end="unheard"):
             time.sleep(20) if how == "stay" else writer.leave(killed=how == "kill")
         yield
-        within(PATIENCE / 2, lambda: set(written) <= set(witness.read("f").get("value", ())) or time.sleep(1))
+        within(TIMEOUT / 2, lambda: set(written) <= set(witness.read("f").get("value", ())) or time.sleep(1))
 
     cast = Cast(n, "log", play, [(how, size) for how in ("exit", "kill", "stay", "late") for size in (100, 100_000)])
     role, region = n.random.choice([("meta", mount.region), ("storage", mount.region)] * 2 + [("meta", "east"), (None, None)])
@@ -154,7 +154,7 @@ def enter_in_a_cut(n):
             yield
         home, (op, call, name) = "stage" if when == "after the move" else "final", r.random.choice([("remove", "unlink", "f"), ("mkdir", "mkdir", "d")])
         write = lambda: process.change(op, f"{home}/{name}", "beneath", fd, call, name, how=f"{when}, {flags}", held_in_time=home == "final")
-        within(PATIENCE, lambda: write()["end"] not in ("EROFS", "EAGAIN") or time.sleep(1))
+        within(TIMEOUT, lambda: write()["end"] not in ("EROFS", "EAGAIN") or time.sleep(1))
         r.commands("east")[0].tree()
 
     ways = [None, os.O_PATH, os.O_RDONLY, os.O_RDONLY | os.O_DIRECTORY | os.O_NONBLOCK]
@@ -238,12 +238,12 @@ def stop_a_mount(n):
         writer.put(writer.open("f", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), [draft])
         salvage = n.world.spawn(lambda: n.record.saw("sigterm-keeps-no-unsaved-bytes", "D3", value=salvaged(r.commands("east")[0], "f", [draft], writer).get("value"), due=[draft]))
         with contextlib.suppress(Failed):
-            for number in range(10 * PATIENCE):
+            for number in range(10 * TIMEOUT):
                 line = r.piece(200)
                 writer.sys("put", log, [line])
                 lines.append(line)
                 mount.process.terminate() if number == 3 else time.sleep(0.1)
-        n.record.duty("D3", "mount-outlives-sigterm", within(PATIENCE, lambda: mount.process.poll() == 0), f"{mount.point.name}: {mount.process.poll()}")
+        n.record.duty("D3", "mount-outlives-sigterm", within(TIMEOUT, lambda: mount.process.poll() == 0), f"{mount.point.name}: {mount.process.poll()}")
         salvage.join()
         survives(n, "D3", "sigterm-loses-lines", "east", name, lines)
     mount.process.terminate()
@@ -328,7 +328,7 @@ def write_without_a_route(n, region, victim):
     def play(r, client):
         client = {"mount": lambda: [r.process(mount)], "command": lambda: r.commands(region), "python": lambda: r.pythons(region)}[client]()
         for writer in client:
-            writer.credential, ends, deadline = str(relay.file), [], now() + PATIENCE
+            writer.credential, ends, deadline = str(relay.file), [], now() + TIMEOUT
             need(r.commands(region)[0].mkdir(""))
             while ends[-12:] != ["ok"] * 12 and now() < deadline:
                 directory = f"d{len(ends)}"

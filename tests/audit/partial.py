@@ -3,7 +3,7 @@ import contextlib, re, struct, subprocess, threading, time
 from pathlib import Path
 
 from clients import Failed, now
-from faults import PATIENCE, fault
+from faults import TIMEOUT, fault
 from rig import BINARY, given
 from rounds import REGIONS, Round
 
@@ -67,7 +67,7 @@ def copies_arrive(n, region, tag):
         if writer.mkdir("")["end"] == "ok":
             paths = [path for path in "abcdefgh" if writer.create(path, f"p{next(r.record.numbers)}:1200000")["end"] == "ok"]
             try:
-                reader.run("sync", "--contents", "--timeout", f"{PATIENCE}s")
+                reader.run("sync", "--contents", "--timeout", f"{TIMEOUT}s")
                 said = [call["said"] for call in map(reader.read, paths) if call["end"] != "ok"]
             except Failed as failure:
                 said = [failure.said]
@@ -80,7 +80,7 @@ def sick_storage_disk(n):
     with sick(n, ailment, n.random.choice(n.named(role="storage", region=region))) as calls_met:
         n.serves(tag="no-service-with-a-sick-storage-disk")
         if calls_met():
-            n.status("ok-with-a-sick-storage-disk", "degraded", "failing", patience=PATIENCE)
+            n.status("ok-with-a-sick-storage-disk", "degraded", "failing", timeout=TIMEOUT)
         copies_arrive(n, region, "no-copies-with-a-sick-storage-disk")
 
 
@@ -92,7 +92,7 @@ def sick_metadata_disk(n):
         n.serves(tag="no-service-with-a-sick-metadata-disk")
         n.flood()
         if calls_met():
-            n.status("ok-with-a-sick-metadata-disk", "degraded", "failing", patience=PATIENCE)
+            n.status("ok-with-a-sick-metadata-disk", "degraded", "failing", timeout=TIMEOUT)
         n.wait(0, 10)
 
 
@@ -128,7 +128,7 @@ def lose_route(n):
     if role == "storage":
         copies_arrive(n, region, "no-copies-without-one-route")
     else:
-        deadline, ends = now() + PATIENCE, []
+        deadline, ends = now() + TIMEOUT, []
         while ends[-15:] != ["ok"] * 15 and now() < deadline:
             with Round(n.world, "service") as r:
                 ends.append(r.commands("west" if region == "east" else region)[0].mkdir("")["end"])
@@ -138,6 +138,6 @@ def lose_route(n):
         if ends[-15:] == ["ok"] * 15:
             n.serves(tag="no-service-without-one-route")
             for other in REGIONS:
-                done = n.cluster.attempt("sync", "--timeout", f"{PATIENCE}s", region=other)
+                done = n.cluster.attempt("sync", "--timeout", f"{TIMEOUT}s", region=other)
                 n.record.duty("P6b", "no-updates-without-one-route", done.returncode == 0, f"{victim}, {other}: {done.stderr.decode()[-200:]}")
     restart_with(texts.get)

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from clients import now
-from faults import PATIENCE, Nemesis, fault, page
+from faults import TIMEOUT, Nemesis, fault, page
 from rig import within
 from rounds import REGIONS, Round
 
@@ -143,7 +143,7 @@ def two_voters_fail(n: Nemesis) -> None:
         n.wait(3, 5)
         n.kill(rebooted, reboot=True)
         n.start(rebooted)
-        n.serves("O4", "no-service-with-a-majority", patience=60)
+        n.serves("O4", "no-service-with-a-majority", timeout=60)
         n.start(dead)
 
 
@@ -155,7 +155,7 @@ def reboot_five_in_turn(n: Nemesis) -> None:
     for name in others:
         n.kill(name, reboot=True)
         n.start(name)
-        is_back = within(PATIENCE, lambda name=name: page(n.nodes[name], "health")[0] == 200)
+        is_back = within(TIMEOUT, lambda name=name: page(n.nodes[name], "health")[0] == 200)
         if not n.record.duty("O4", "voter-does-not-catch-up-beside-a-dead-one", is_back, name):
             break
     n.serves("O4", "no-service-after-reboots-in-turn")

@@ -117,39 +117,41 @@ def watch(n: Nemesis, region: str, over: threading.Event, trees: list[set[str]])
         trees.append(set(n.cluster.attempt("ls", "-R", "--json", "/t", region=region).stdout.decode().split('"')))
 
 
-def lose_primary(n: Nemesis, publishers: list[Publisher], heir: str, lives_on: bool) -> list[set[str]] | None:
-    """Promotes `heir` while all regions publish. If that succeeds, gives the trees that the survivors showed before."""
+def lose_primary(n: Nemesis, publishers: list[Publisher], successor: str, lives_on: bool) -> list[set[str]] | None:
+    """Promotes `successor` while all regions publish. If that succeeds, gives the trees that the survivors showed before."""
     over, promoting, trees = threading.Event(), threading.Event(), []
     threads = [n.world.spawn(publisher.run, over) for publisher in publishers]
     threads += [n.world.spawn(watch, n, region, promoting, trees) for region in REGIONS[1:]]
     n.wait(3, 5)
     with n.paused(*(name for region in REGIONS[1:] for name in n.named(role="storage", region=region))):
-        saved(n, "/replaced"), n.cluster.run("sync", region=heir)
+        saved(n, "/replaced"), n.cluster.run("sync", region=successor)
         n.cluster.dev("cut", PRIMARY) if lives_on else n.kill(*n.named(region=PRIMARY), reboot=True)
     n.wait(1, 3)
     promoting.set()
-    words = "admin", "promote", heir, "--lost", PRIMARY, "--yes"
+    words = "admin", "promote", successor, "--lost", PRIMARY, "--yes"
     if n.random.random() < 0.5:
-        interrupt(n, heir, *words)
+        interrupt(n, successor, *words)
         victim = n.a_set(n.random.choice(REGIONS[1:]))[0]
         n.kill(victim), n.start(victim)
-    is_promoted = succeeds(n, "F3", "not-promoted", *words, region=heir)
+    is_promoted = succeeds(n, "F3", "not-promoted", *words, region=successor)
     over.set()
     for thread in threads:
         thread.join()
     return trees if is_promoted else None
 
 
-def judge_lost_files(n: Nemesis, heir: str, files: dict[str, list[str]], old: list[str]) -> None:
-    lost = {it["path"]: it for it in n.cluster.json("admin", "lost-files", "--timeout", "15s", region=heir)}
+def judge_lost_files(n: Nemesis, successor: str, files: dict[str, list[str]], old: list[str]) -> None:
+    lost = {it["path"]: it for it in n.cluster.json("admin", "lost-files", "--timeout", "15s", region=successor)}
     all(
-        survives(n, "F6", "lost-file-not-named", heir, path, due, 30) for path, due in files.items() if path not in lost
+        survives(n, "F6", "lost-file-not-named", successor, path, due, 30)
+        for path, due in files.items()
+        if path not in lost
     )
     for path in ["/replaced", *sorted(lost)[-3:]]:
-        code = n.cluster.attempt("cat", path, "--timeout", "2s", region=heir).returncode
+        code = n.cluster.attempt("cat", path, "--timeout", "2s", region=successor).returncode
         n.record.saw("lost-files-is-wrong", "F6", value=[path in lost, code], due=[True, 75], path=path)
     if "/replaced" in lost:
-        done = n.cluster.attempt("cat", "--at", lost["/replaced"]["last_readable"], "/replaced", region=heir)
+        done = n.cluster.attempt("cat", "--at", lost["/replaced"]["last_readable"], "/replaced", region=successor)
         n.record.saw("last-readable-version-is-not", "F6", value=pieces.decode(done.stdout), due=old)
 
 
@@ -157,17 +159,19 @@ def promotion(world: Any) -> None:
     """The primary dies, or is cut off and writes on. Another is promoted, and the old one returns and rejoins."""
     t0 = now()
     with small_cluster(world, "--storage-nodes", 3, "--shards", 8, "--meta-nodes", 3 + 3 * (world.seed % 2)) as n:
-        cluster, heir, lives_on = n.cluster, n.random.choice(REGIONS[1:]), n.random.random() < 0.5
+        cluster, successor, lives_on = n.cluster, n.random.choice(REGIONS[1:]), n.random.random() < 0.5
         cluster.run("mkdir", "-p", *(f"/t/{place}{number}" for place in "ab" for number in range(DIRECTORIES)))
         old, mounts = saved(n, "/replaced"), {it: cluster.mount(it, "--spool", cluster.root) for it in REGIONS}
         settle(n)
-        done = cluster.attempt("admin", "promote", heir, "--lost", PRIMARY, "--yes", "--timeout", "2s", region=heir)
+        done = cluster.attempt(
+            "admin", "promote", successor, "--lost", PRIMARY, "--yes", "--timeout", "2s", region=successor
+        )
         n.record.saw("promoted-beside-the-primary", "F3", value=done.returncode, due=1)
         publishers = [Publisher(mounts[region], region, size) for region in REGIONS for size in (100, 5000)]
-        if (trees := lose_primary(n, publishers, heir, lives_on)) is None:
+        if (trees := lose_primary(n, publishers, successor, lives_on)) is None:
             return
 
-        tree, files, given_up = listed(n, heir), {}, {}
+        tree, files, given_up = listed(n, successor), {}, {}
         for it in publishers:
             kept, shown = it.places(tree), max(map(it.places, trees), default=[])
             facts = dict(writer=it.name, kept=kept, shown=shown, steps=it.steps, end=it.end)
@@ -177,7 +181,7 @@ def promotion(world: Any) -> None:
         for region in REGIONS[1:]:
             is_made = within(30, lambda at=f"{mounts[region]}/{region}": not subprocess.call(["mkdir", "-p", at]))
             n.record.duty("F3", "mount-does-not-follow-a-promotion", is_made, region)
-        judge_lost_files(n, heir, files, old)
+        judge_lost_files(n, successor, files, old)
 
         cluster.dev("heal") if lives_on else n.start(*n.named(region=PRIMARY))
         for number in range(3):
@@ -186,8 +190,8 @@ def promotion(world: Any) -> None:
             cluster.run("sync", region=region)
             n.record.saw("old-primary-changes-a-survivor", "F5", value=sorted(listed(n, region) ^ tree), due=[])
 
-        export, files["/newer"] = cluster.root / "export", saved(n, "/newer", heir)
-        if succeeds(n, "F7", "not-rejoined", "admin", "rejoin", PRIMARY, "--export", export, "--yes", region=heir):
+        export, files["/newer"] = cluster.root / "export", saved(n, "/newer", successor)
+        if succeeds(n, "F7", "not-rejoined", "admin", "rejoin", PRIMARY, "--export", export, "--yes", region=successor):
             found = {f"/{it.relative_to(export)}": pieces.decode(it.read_bytes()) for it in export.glob("t/*/*")}
             missed = [path for path, due in given_up.items() if path not in tree and found.get(path) != due]
             n.record.saw("export-misses-a-file", "F7", value=missed, due=[])

@@ -17,7 +17,7 @@ from typing import Any
 import pieces
 from checks import NO_LOCKS, NOTICE
 from clients import Process, now
-from faults import PATIENCE, Nemesis
+from faults import TIMEOUT, Nemesis
 from finales import saved, settle, succeeds, survives
 from gateways import INTRUDER, OWNER
 from restores import small_cluster
@@ -134,7 +134,7 @@ def output_in_a_cut(s: Stage) -> None:
         job.put(fd, written[1:]), job.leave(killed=False)
         codes = [s.code(verb, "/tmp", "/final") for verb in ("mv", "ln")] + [s.code("stat", "/final")]
         s.saw("start-of-an-output-published", "M24", codes, [1, 1, 1])
-    within(PATIENCE, lambda: s.code("mv", "/tmp", "/final") == 0)
+    within(TIMEOUT, lambda: s.code("mv", "/tmp", "/final") == 0)
     survives(s.n, "M24", "whole-output-not-published", "east", "/final", written)
 
 
@@ -163,7 +163,7 @@ def untraced_mounts(s: Stage) -> None:
         words = [*WITHOUT_PTRACE, BINARY, "mount", *flags, point]
         with open(f"{point}.log", "w") as log:
             mount = s.cluster.mounts[point] = subprocess.Popen(words, env=s.cluster.env(), stdout=log, stderr=log)
-        within(PATIENCE, lambda mount=mount, point=point: mount.poll() is not None or os.path.ismount(point))
+        within(TIMEOUT, lambda mount=mount, point=point: mount.poll() is not None or os.path.ismount(point))
         is_refused = mount.poll() and "CAP_SYS_PTRACE" in Path(f"{point}.log").read_text()
         s.saw("untraced-mount", "D4", "mounted" if os.path.ismount(point) else is_refused and "refused", due)
 
@@ -186,7 +186,7 @@ def quotas(s: Stage) -> None:
 
     most = used() + 5_000_000
     done = s.cluster.attempt("put", "-", "/q/large", data=pieces.encode("large:4000000") * 20)
-    ends = [b"quota exceeded" in done.stderr, s.code("stat", "/q/large"), within(PATIENCE, lambda: used() < most)]
+    ends = [b"quota exceeded" in done.stderr, s.code("stat", "/q/large"), within(TIMEOUT, lambda: used() < most)]
     s.saw("refused-upload-keeps-its-room", "W10", ends, [True, 1, True], used=used(), most=most)
 
 
@@ -214,7 +214,7 @@ def promotion_of_one(s: Stage) -> None:
         return done.returncode == 1 and naming in done.stderr
 
     s.cluster.dev("cut", "west")
-    given(within(PATIENCE, lambda: is_refused(*promote, naming=b"add --yes")), "the cut is not noticed")
+    given(within(TIMEOUT, lambda: is_refused(*promote, naming=b"add --yes")), "the cut is not noticed")
     with n.paused(*voters):  # a cut does not hold for commands
         s.saw("promoted-beside-a-live-primary", "F3", is_refused(*promote, "--yes", naming=b"--switched-off"), True)
     s.cluster.dev("heal")
@@ -222,11 +222,11 @@ def promotion_of_one(s: Stage) -> None:
         return
     s.cluster.dev("cut", "west")
     alone = saved(n, "/alone", size=100)
-    given(within(PATIENCE, lambda: is_refused(*promote, naming=b"add --yes")), "the cut is not noticed")
+    given(within(TIMEOUT, lambda: is_refused(*promote, naming=b"add --yes")), "the cut is not noticed")
     n.kill(*voters)
     if succeeds(n, "F3", "not-promoted", *promote, "--switched-off", "east", "--yes", region="west"):
         s.cluster.dev("heal"), n.start(*voters)
-        s.saw("rejoin-gives-up-a-file", "F7", within(PATIENCE, lambda: is_refused(*rejoin, naming=b"--export")), True)
+        s.saw("rejoin-gives-up-a-file", "F7", within(TIMEOUT, lambda: is_refused(*rejoin, naming=b"--export")), True)
         export = s.cluster.root / "export"
         if succeeds(n, "F7", "not-rejoined", *rejoin, "--export", export, region="west"):
             found = [pieces.decode(it.read_bytes()) for it in export.glob("alone")]

@@ -38,7 +38,7 @@ def restored_set(world):
         given(listed, "the other replica set lists no file")
         n.cluster.run("admin", "set", "--abandon-after", "5s", "--scrub-period", "5s")
         time.sleep(30)
-        all(survives(n, "P3", "listed-file-erased-after-a-restore", "east", path, files[path], patience=30) for path in listed)
+        all(survives(n, "P3", "listed-file-erased-after-a-restore", "east", path, files[path], timeout=30) for path in listed)
     world.record.add("fault", name="restored-set", t0=t0, t1=now(), bears_on=["O15"])
 
 
@@ -113,7 +113,7 @@ def lost_copies(world):
                 time.sleep(4)
             settle(n, "west")
             n.kill(*origin)
-            if not all(survives(n, "S2", "copy-lost-in-its-last-moment-counts", "west", path, due, patience=30) for path, due in files.items()):
+            if not all(survives(n, "S2", "copy-lost-in-its-last-moment-counts", "west", path, due, timeout=30) for path, due in files.items()):
                 break
             n.start(*origin)
     world.record.add("fault", name="lost-copies", t0=t0, t1=now())

@@ -89,7 +89,7 @@ fn check(world: &World, item: &Item, found: Option<(String, Listed)>) -> Checked
     match found {
         Some((path, Listed::File(file))) => {
             let stat = Stat::of_file(file, Time::ZERO);
-            item.check(&Stat { id: unveiled(stat.id, item.id), ..stat }, &path)
+            item.check(&Stat { id: unredacted(stat.id, item.id), ..stat }, &path)
         }
         Some((path, Listed::Directory(id))) => item.check_id(Id::Directory(id), &path),
         None => Err(Fault::Wrong(format!("{}: is lost", world.path(item.spot)))),
@@ -97,9 +97,9 @@ fn check(world: &World, item: &Item, found: Option<(String, Listed)>) -> Checked
 }
 
 /// With a user's credential, a listing at an instant shows only a hash of each file's id.
-fn unveiled(listed: Id, made: Id) -> Id {
+fn unredacted(listed: Id, made: Id) -> Id {
     match made {
-        Id::File(id) if listed == Id::File(id.veiled()) => made,
+        Id::File(id) if listed == Id::File(id.redacted()) => made,
         _ => listed,
     }
 }
@@ -119,11 +119,11 @@ async fn read_back(world: &World, snapshot: &Client, item: Item) -> Checked {
 }
 
 #[test]
-fn a_veiled_id_stands_for_its_own_file_only() {
+fn a_redacted_id_stands_for_its_own_file_only() {
     let [made, other] = [1, 2].map(|byte| tidewater_client::FileId([byte; 16]));
-    let is_accepted = |listed| unveiled(Id::File(listed), Id::File(made)) == Id::File(made);
+    let is_accepted = |listed| unredacted(Id::File(listed), Id::File(made)) == Id::File(made);
     assert_eq!(
-        [made, made.veiled(), other, other.veiled()].map(is_accepted),
+        [made, made.redacted(), other, other.redacted()].map(is_accepted),
         [true, true, false, false]
     );
 }

@@ -19,7 +19,7 @@ const PARALLEL_CONNECTS: usize = 64;
 
 /// How long a call before the load goes on trying, at least. Tens of thousands of clients that prepare at
 /// once are a load too, and one failure would end the run.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A thread with this many clients has [ticks](tick).
 const CROWD: usize = 500;
@@ -75,22 +75,23 @@ impl Crew {
     pub async fn hire(&self, numbers: impl Iterator<Item = u64>) -> Result<Vec<Hand>, Error> {
         let places = numbers.zip((0..self.threads.len()).cycle());
         // The first is not patient, so that a cluster which is down is reported in the usual time.
-        let patiences = std::iter::once(Duration::ZERO).chain(std::iter::repeat(PATIENCE));
-        let hands: Vec<_> = places.zip(patiences).map(|(at, it)| self.connect(at, it)).collect();
+        let least_timeouts = std::iter::once(Duration::ZERO).chain(std::iter::repeat(TIMEOUT));
+        let hands: Vec<_> =
+            places.zip(least_timeouts).map(|(at, it)| self.connect(at, it)).collect();
         stream::iter(hands).buffered(PARALLEL_CONNECTS).try_collect().await
     }
 
     async fn connect(
         &self,
         (number, thread): (u64, usize),
-        patience: Duration,
+        least_timeout: Duration,
     ) -> Result<Hand, Error> {
         let Thread { runtime, env, .. } = &self.threads[thread];
         let settings = self.settings[number as usize % self.settings.len()].clone();
         let home = Home { thread, settings, env: env.clone(), runtime: runtime.clone() };
         let timeout = home.settings.timeout;
-        let client = home.spawn(home.clone().connect(timeout.max(patience))).await?;
-        Ok(Hand { client: client.with_timeout(timeout.max(PATIENCE)), home })
+        let client = home.spawn(home.clone().connect(timeout.max(least_timeout))).await?;
+        Ok(Hand { client: client.with_timeout(timeout.max(TIMEOUT)), home })
     }
 }
 

@@ -22,7 +22,7 @@ pub const SPANS_AT_ONCE: usize = 512;
 const BYTES_AT_ONCE: usize = 128 << 20;
 
 /// How long a storage node has for one block, and the pause when it says that it is busy.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
 
 /// A call that fails sooner than this is cheap enough to make again. A guess.
@@ -221,7 +221,7 @@ impl<'a> Visitor<'a> {
                 }
             }
         };
-        match timeout(PATIENCE, read).await {
+        match timeout(TIMEOUT, read).await {
             Ok(Ok((Ok(_), _))) if self.scope.depth == Depth::Presence => Ok(None),
             Ok(Ok((Ok(sums), data))) => {
                 Block::check(block, sums, data).map(Some).map_err(|_| Damage::Damaged(index))

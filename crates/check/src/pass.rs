@@ -23,7 +23,7 @@ pub const GROUPS_AT_ONCE: usize = 16;
 const MAX_DAMAGED_BLOCKS: usize = 100_000;
 
 /// It outlasts an election and a trip to the primary.
-const COORDINATOR_PATIENCE: Duration = Duration::from_secs(3);
+const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 pub struct Pass {
@@ -63,7 +63,7 @@ async fn will_coordinator_reach(client: &Client, time: Time) -> bool {
     if client.is_in_primary() {
         return true;
     }
-    let hasty = client.with_timeout(client.timeout().min(COORDINATOR_PATIENCE));
+    let hasty = client.with_timeout(client.timeout().min(COORDINATOR_TIMEOUT));
     let page = Pages::of(&hasty, GroupId::Coordinator, time).next().await;
     !matches!(page, Err(Error::RetryLater(_))) || hasty.sync().await.is_ok()
 }

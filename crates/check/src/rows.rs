@@ -9,7 +9,7 @@ use tidewater_protocol::{GroupId, Time};
 use tokio::time::{Instant, sleep};
 
 /// An intent that is not settled in this time is stranded. Elections take a twentieth of it.
-const INTENT_PATIENCE: Duration = Duration::from_secs(10);
+const INTENT_TIMEOUT: Duration = Duration::from_secs(10);
 const INTENT_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 pub enum Page {
@@ -33,7 +33,7 @@ impl<'a> Pages<'a> {
 
     pub async fn next(&mut self) -> Result<Page> {
         let Some(mut call) = self.next.take() else { return Ok(Page::End) };
-        let deadline = Instant::now() + INTENT_PATIENCE;
+        let deadline = Instant::now() + INTENT_TIMEOUT;
         while Instant::now() <= deadline {
             let page = self.client.call_replica(call.group, &call).await?;
             call.seen = page.time;

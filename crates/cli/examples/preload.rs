@@ -184,14 +184,14 @@ impl Loader<'_> {
 
     fn fill_shard(&self, state: &mut MemoryState, id: ShardId) -> Result<(), KvError> {
         let (mut shard, offset) = (Shard::load(id, self.map, state)?, self.offset);
-        // Each effect is a transaction from before the coordinator's first reign.
+        // Each effect is a transaction from before the coordinator's first leadership.
         let mut commit = |time, effect| {
-            let txn = TxnId { reign: CoordinatorEpoch(0), number: 0 };
+            let txn = TxnId { leadership: CoordinatorEpoch(0), number: 0 };
             let prepare = Prepare { txn, commits_after: Time::ZERO, locks: Vec::new() };
             let settle = Settle { txn, time, offset, effects: vec![effect] };
             for (prepares, settles) in [(vec![prepare], vec![]), (vec![], vec![settle])] {
-                let (reign, sweep) = (txn.reign, None);
-                let steps = Steps { shard: id, reign, number: 0, settles, sweep, prepares };
+                let (leadership, sweep) = (txn.leadership, None);
+                let steps = Steps { shard: id, leadership, number: 0, settles, sweep, prepares };
                 shard.apply(state, &mut Time(0), offset, shard::Command::Steps(steps))?;
             }
             Ok::<_, KvError>(())

@@ -31,10 +31,10 @@ const AMPLE_CACHE: ByteSize = ByteSize::mib(512);
 const AMPLE_HEADROOM: ByteSize = ByteSize::gib(2);
 
 /// If the whole cluster is stopping, there is nobody to hand over to.
-const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long one attempt to name the node's rack goes on, and the pause before the next. Both are guesses.
-const NAMING_PATIENCE: Duration = Duration::from_secs(10);
+const NAMING_TIMEOUT: Duration = Duration::from_secs(10);
 const NAMING_PAUSE: Duration = Duration::from_secs(1);
 
 /// The pause between starts that find too little room. A guess.
@@ -99,7 +99,7 @@ impl Node {
 async fn name_rack(env: Env, config: NodeConfig) -> Result<()> {
     let Some(rack) = config.rack.clone() else { return Ok(()) };
     let call = NameRack { node: config.id()?, rack: Some(rack).filter(|name| !name.is_empty()) };
-    let settings = Settings::new(&config.cluster, Some(&config.region), NAMING_PATIENCE)?;
+    let settings = Settings::new(&config.cluster, Some(&config.region), NAMING_TIMEOUT)?;
     loop {
         let named = async {
             let client = Client::connect(env.clone(), settings.clone()).await?;
@@ -191,7 +191,7 @@ async fn serve_metadata(
         () = server.outdated() => return Err(start_again()?).context("cannot start again in the new epoch"),
         _ = stopped => tracing::info!("handing over, to stop"),
     }
-    match tokio::time::timeout(HAND_OVER_PATIENCE, server.hand_over()).await {
+    match tokio::time::timeout(HAND_OVER_TIMEOUT, server.hand_over()).await {
         Ok(()) => tracing::info!("it leads nothing any more that another could"),
         Err(_) => tracing::warn!("stopping before every leadership was handed over"),
     }

@@ -17,7 +17,7 @@ use crate::times::{When, duration};
 const HEAD_START: Duration = Duration::from_secs(1);
 
 /// How long a command that an outage has ended waits to give back the room of its uploads. A guess: several trips to the primary.
-const PATIENCE_IN_OUTAGE: Duration = Duration::from_secs(1);
+const TIMEOUT_IN_OUTAGE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Client options")]
@@ -87,8 +87,8 @@ impl Options {
         // After an outage has ended the command, its user is not kept waiting for as long again.
         let failure = outcome.as_ref().err().and_then(|it| it.downcast_ref::<Error>());
         let is_outage = failure.is_some_and(|it| !matches!(it, Error::FsError(..)));
-        let patience = if is_outage { PATIENCE_IN_OUTAGE } else { self.timeout };
-        client.discards().until_sent(patience.min(self.timeout)).await;
+        let timeout = if is_outage { TIMEOUT_IN_OUTAGE } else { self.timeout };
+        client.discards().until_sent(timeout.min(self.timeout)).await;
         outcome.map_err(|mut failure| {
             let Some(error) = failure.downcast_mut::<Error>() else { return failure };
             let of_step = error.clone();

@@ -15,7 +15,7 @@ use tracing_subscriber::prelude::*;
 use crate::exit::Exit;
 
 /// How long tasks get to clean up after the command has ended.
-const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long memory stays with the process once it is free. mimalloc gives it back after a second. Under
 /// load it soon needs it again, and then a thread stands still while the kernel clears a huge page.
@@ -102,7 +102,7 @@ pub fn block_on_threads(
     }
     let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(command);
-    runtime.shutdown_timeout(SHUTDOWN_PATIENCE);
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     result
 }
 

@@ -21,7 +21,7 @@ use crate::paths::{Taken, destinations, sources_and_target};
 use crate::transfer::{AfterError, CHUNK_BYTES, PARALLEL_FILES, in_parallel, progress_bar, upload};
 
 /// How long an upload waits to learn whether it is in vain. A guess: several trips to the primary.
-const CATCH_UP_PATIENCE: Duration = Duration::from_secs(3);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Copy files or trees in. Nobody sees a file until all of it is safely stored
 #[derive(clap::Args)]
@@ -206,7 +206,7 @@ impl Upload {
             && size > CHUNK_BYTES as u64
             && self.client.lookup(path).await.is_ok()
             // A region that lags may show a file that has been removed.
-            && self.client.with_timeout(CATCH_UP_PATIENCE).sync().await.is_ok()
+            && self.client.with_timeout(CATCH_UP_TIMEOUT).sync().await.is_ok()
             && let Ok(found) = self.client.lookup(path).await
         {
             bail!(Error::FsError(FsError::Exists, found.time));

@@ -20,7 +20,7 @@ use tidewater_protocol::{RpcError, Serial};
 use tidewater_storage::REVOKED_FILE;
 
 /// How long a start waits for silent nodes. A region that is cut off has to serve all the same.
-const ASK_PATIENCE: Duration = Duration::from_secs(2);
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Finds out what is revoked. The tasks go on writing that into each of the node's directories.
 pub async fn recall(env: &Env, config: &NodeConfig) -> Result<Vec<Task>> {
@@ -42,7 +42,7 @@ pub async fn recall(env: &Env, config: &NodeConfig) -> Result<Vec<Task>> {
     let tasks = tasks.collect();
     let majority = config.cluster.region(Some(&config.region))?.metadata.len() / 2 + 1;
     let asking = ask_around(env, config, (majority - own_answers).max(1));
-    _ = tokio::time::timeout(ASK_PATIENCE, asking).await;
+    _ = tokio::time::timeout(ASK_TIMEOUT, asking).await;
     Ok(tasks)
 }
 

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{Client, Error};
 
 /// How long a write waits for cancellations. A guess: several round trips from the furthest region.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// For how long reads may pass over an entry that is logged and not committed. A leader that commits nothing for three
 /// seconds steps down.
@@ -66,7 +66,7 @@ impl Client {
         // These change nothing that could be read, and a lease must not run out for the wait.
         let must_wait = !matches!(op, Op::Renew(_) | Op::CheckPath { .. });
         let now = Instant::now();
-        let soon = now + PATIENCE.min(deadline.saturating_duration_since(now) / 2);
+        let soon = now + TIMEOUT.min(deadline.saturating_duration_since(now) / 2);
         let until = if must_wait { soon.max(last_lands.min(deadline)) } else { soon };
         let cancellations: Vec<_> =
             abandoned.into_iter().map(|(request, _)| self.cancel(request, until)).collect();

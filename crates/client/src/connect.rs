@@ -18,7 +18,7 @@ use crate::clock::{Clock, Reading};
 use crate::contents::Contents;
 use crate::detector::{Detector, FIRST_LOOK, SILENCE_LIMIT};
 use crate::outlook::Posted;
-use crate::retry::{FIRST_PATIENCE, Purpose, deadline_after};
+use crate::retry::{FIRST_TIMEOUT, Purpose, deadline_after};
 use crate::routing::Routing;
 use crate::seeds::{first_welcome, sleep_awake};
 use crate::spread::Spread;
@@ -28,7 +28,7 @@ use crate::{Client, Error, Result};
 const READING_EXPIRES: Duration = Duration::from_secs(120);
 
 /// Enough to connect to a node on another continent and ask it.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(3);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a client needs to know besides its [`Env`].
 #[derive(Debug, Clone)]
@@ -92,7 +92,7 @@ impl Client {
             id: ClientId(env.random()),
             sequence: 0.into(),
             requests: 0.into(),
-            eras: crate::rewind::Eras::new(welcome.leap),
+            eras: crate::rewind::Eras::new(welcome.term_jump),
             skipped: Default::default(),
             clock: Clock::new(reading),
             routing: Routing::new(welcome, &region, addresses, affinity, env.clone())?,
@@ -227,7 +227,7 @@ impl Client {
             return self.ask_for_map(&node.address).await;
         }
         // A storage node's word is good only for an address. The map must come from a metadata node.
-        let told = self.peers().at(&node.address).call_within(SEARCH_PATIENCE, &FindMetadata).await;
+        let told = self.peers().at(&node.address).call_within(SEARCH_TIMEOUT, &FindMetadata).await;
         self.ask_a_stranger(told.unwrap_or_default()).await;
     }
 
@@ -251,7 +251,7 @@ impl Client {
 
     async fn ask_for_map(&self, address: &str) {
         let asked = self.peers().metadata_at(address);
-        let welcome = asked.call_within(SEARCH_PATIENCE, &self.hello()).await;
+        let welcome = asked.call_within(SEARCH_TIMEOUT, &self.hello()).await;
         welcome.into_iter().flat_map(|it| it.map).for_each(|map| self.take_map(map));
     }
 
@@ -293,7 +293,7 @@ impl Client {
         self.shared.clock.set(Reading { node: welcome.clock, asked, heard: Instant::now() });
         self.shared.clock.saw_tide_mark(welcome.mark);
         self.doubt_time(welcome.clock, asked);
-        self.hear_of_leap(welcome.leap);
+        self.hear_of_term_jump(welcome.term_jump);
         self.shared.routing.learn(welcome);
     }
 
@@ -301,8 +301,8 @@ impl Client {
     async fn see_tide_mark_through(&self, node: &Peer, deadline: Instant) -> Result<()> {
         let told = node.call(&GetSetMark(self.region())).map_ok(|it| self.shared.clock.saw(it));
         let mut told = pin!(told.fuse());
-        let patience = pin!(sleep_awake(FIRST_PATIENCE.min((deadline - Instant::now()) / 2)));
-        if let Either::Left((Ok(()), _)) = select(&mut told, patience).await {
+        let timer = pin!(sleep_awake(FIRST_TIMEOUT.min((deadline - Instant::now()) / 2)));
+        if let Either::Left((Ok(()), _)) = select(&mut told, timer).await {
             return Ok(());
         }
         tokio::select! {

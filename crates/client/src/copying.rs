@@ -16,13 +16,13 @@ pub(crate) struct Copying {
     /// Where the bytes are to arrive, and the files that count.
     regions: Vec<RegionId>,
     born_by: Time,
-    patience: Duration,
+    timeout: Duration,
     progressed: Instant,
 }
 
 impl Copying {
-    pub fn new(regions: Vec<RegionId>, born_by: Time, patience: Duration) -> Copying {
-        Copying { regions, born_by, patience, progressed: Instant::now() }
+    pub fn new(regions: Vec<RegionId>, born_by: Time, timeout: Duration) -> Copying {
+        Copying { regions, born_by, timeout, progressed: Instant::now() }
     }
 
     pub fn note_progress(&mut self) {
@@ -31,7 +31,7 @@ impl Copying {
 
     /// Whether to give up. Before that, it asks the storage nodes.
     pub async fn has_stalled(&mut self, client: &Client) -> bool {
-        self.progressed.elapsed() > self.patience && !self.goes_on(client).await
+        self.progressed.elapsed() > self.timeout && !self.goes_on(client).await
     }
 
     /// Whether the storage nodes have lately made progress.
@@ -43,11 +43,11 @@ impl Copying {
             );
         }
         let ago = join_all(asks).await.into_iter().flatten().flatten().min();
-        let recent = ago.filter(|&ago| ago < self.patience);
+        let recent = ago.filter(|&ago| ago < self.timeout);
         let Some(progressed) = recent.and_then(|ago| Instant::now().checked_sub(ago)) else {
             return false;
         };
-        (self.progressed, self.patience) = (progressed, self.patience.max(LONGEST_REST));
+        (self.progressed, self.timeout) = (progressed, self.timeout.max(LONGEST_REST));
         true
     }
 }

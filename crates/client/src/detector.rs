@@ -52,7 +52,7 @@ pub(crate) struct Attempt {
     pub purpose: Purpose,
     pub began: Instant,
     /// How long a live node gets at least.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// Whether there is no better node, so that silence is no reason to leave this one.
     pub is_last_resort: bool,
 }
@@ -136,9 +136,9 @@ impl Detector {
 
     /// When to give the attempt up, unless more is heard of its node by then. That may have passed.
     pub fn gives_up_at(&self, attempt: Attempt, node: Health, now: Instant) -> Instant {
-        let patience = attempt.patience.max(2 * self.expected(attempt.purpose, now));
+        let timeout = attempt.timeout.max(2 * self.expected(attempt.purpose, now));
         let waits_since = node.busy_until.map_or(attempt.began, |until| until.max(attempt.began));
-        let unanswered = waits_since + patience + LAGS_OF_SILENCE * node.lag;
+        let unanswered = waits_since + timeout + LAGS_OF_SILENCE * node.lag;
         let silent = now + self.silence_limit(node.lag, now).saturating_sub(node.silence);
         if attempt.is_last_resort { unanswered } else { unanswered.min(silent) }
     }
@@ -150,7 +150,7 @@ fn a_silent_node_is_left_soon_and_a_busy_one_late() {
     let (detector, began) = (Detector::default(), Instant::now());
     // The age in ms at which an attempt is given up.
     let given_up = |purpose, is_last_resort, is_silent: bool, node: Health| {
-        let attempt = Attempt { purpose, began, patience: 1000 * MS, is_last_resort };
+        let attempt = Attempt { purpose, began, timeout: 1000 * MS, is_last_resort };
         (0..20_000).find(|&ms| {
             let (now, silence) = (began + ms * MS, u32::from(is_silent) * ms * MS);
             detector.gives_up_at(attempt, Health { silence, ..node }, now) <= now

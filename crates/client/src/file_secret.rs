@@ -49,5 +49,5 @@ fn a_secret_foretells_the_inode_number_whatever_the_home_and_the_birth() {
         let salt = Since::new(level, key.salt()).ok();
         assert_eq!(FileSecret { key, salt }.inode(), Inode::salted(id, salt).number());
     }
-    assert_eq!(FileSecret { key, salt: None }.inode(), InodeNumber::of(id.veiled()));
+    assert_eq!(FileSecret { key, salt: None }.inode(), InodeNumber::of(id.redacted()));
 }

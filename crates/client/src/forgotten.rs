@@ -137,7 +137,7 @@ impl Search<'_> {
 
     /// Looks for the mark in a version that has been there `since` that time.
     async fn find_in(&self, since: Time, file: &File) -> Result<Saved> {
-        if file.id.veiled() == self.id.veiled() && (file.id == self.id || !is_readable(file)) {
+        if file.id.redacted() == self.id.redacted() && (file.id == self.id || !is_readable(file)) {
             // It may have left its name since, and is found only from a time before that.
             let value = Version { size: self.len, ..file.version() };
             return Ok(Some(Timed { time: self.after.next(), value }));
@@ -183,7 +183,7 @@ impl Search<'_> {
     }
 }
 
-/// The attempts that a writer makes with one key differ only in their unveiled ids.
+/// The attempts that a writer makes with one key differ only in their unredacted ids.
 fn is_readable(file: &File) -> bool {
-    file.id != file.id.veiled()
+    file.id != file.id.redacted()
 }

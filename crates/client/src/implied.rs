@@ -24,7 +24,7 @@ pub const MAX_TRIES: usize = 8;
 const MAX_LAG: Duration = Duration::from_secs(30);
 
 /// How long a pruning waits to hear whether a writer needs its directory. A guess.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Has the directories above a file spared from pruning while their writer makes them and saves. That takes a round trip for
 /// each, so a neighbour that is nearer to the primary could otherwise remove them every time.
@@ -56,7 +56,7 @@ impl Reprieve {
     /// Whether a writer is known to have one for the directory at `path`.
     pub async fn covers(client: &Client, path: impl AsPath) -> bool {
         let Ok(path) = Path::new(path) else { return false };
-        let (lock, hasty) = (lock_of(client, &path, path.end()), client.with_timeout(PATIENCE));
+        let (lock, hasty) = (lock_of(client, &path, path.end()), client.with_timeout(TIMEOUT));
         matches!(hasty.last_known_lock(lock, client.seen()).await, Ok(Some(_)))
     }
 }

@@ -100,7 +100,7 @@ pub(crate) async fn extents_of(
 ) -> Result<Vec<(Extent, Option<SliceKey>)>> {
     let (seen, no) = (found.time, |no| Error::FsError(no, found.time));
     let Entry::File(file) = &found.value.entry else { return Err(no(FsError::IsDirectory)) };
-    if file.id == file.id.veiled() {
+    if file.id == file.id.redacted() {
         return Err(no(FsError::AccessDenied));
     }
     let body = Extent::new(file.id, file.contents.clone()).ok_or(no(FsError::Invalid))?;

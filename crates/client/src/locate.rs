@@ -1,7 +1,7 @@
 //! Finding a file that is open, whatever has become of its name.
 
-use tidewater_protocol::heirs::Heir;
 use tidewater_protocol::read::{Found, Locate, Whereabouts};
+use tidewater_protocol::successors::FileSuccessor;
 use tidewater_protocol::{DirId, FileId, Inode, Name, Resolved, Time, Timed};
 
 use crate::path::Path;
@@ -31,17 +31,17 @@ impl Client {
         inode: Inode,
         only: Option<FileId>,
     ) -> Result<Located> {
-        Ok(self.locate_with_heirs(name, since, inode, only).await?.0)
+        Ok(self.locate_with_successors(name, since, inode, only).await?.0)
     }
 
     /// The same, with the entries in which a removed file has gone on. Only root is told all those. Others are told of its other names that they could list.
-    pub async fn locate_with_heirs(
+    pub async fn locate_with_successors(
         &self,
         (dir, name): (DirId, &Name),
         since: Time,
         inode: Inode,
         only: Option<FileId>,
-    ) -> Result<(Located, Vec<Heir>)> {
+    ) -> Result<(Located, Vec<FileSuccessor>)> {
         // One walk, so that there is one deadline however often the file has moved.
         let path = Path::new(dir)?;
         let walk = Walk::new(self, &path, Purpose::Read);
@@ -49,18 +49,18 @@ impl Client {
         let mut call = Locate { scope, name: name.clone(), since, inode, only };
         loop {
             let Timed { time, value } = walk.ask(&call.scope, &call).await?;
-            let (value, place, heirs) = match value {
+            let (value, place, successors) = match value {
                 Whereabouts::Here(found) => {
                     (found, Some((call.scope.dir.id, call.name)), Vec::new())
                 }
-                Whereabouts::Ended(found, _, heirs) => (found, None, heirs),
+                Whereabouts::Ended(found, _, successors) => (found, None, successors),
                 Whereabouts::Moved(dir, name, time, _) => {
                     let (scope, since) = (walk.scope(Resolved::handle(dir)), time.next());
                     call = Locate { scope, name, since, ..call };
                     continue;
                 }
             };
-            return Ok((Located { found: Timed { time, value }, place }, heirs));
+            return Ok((Located { found: Timed { time, value }, place }, successors));
         }
     }
 }

@@ -215,7 +215,7 @@ impl Client {
             if is_walked && era != made_in {
                 return Err(FsError::StalePath.into());
             }
-            request.leap = Some(era.leap);
+            request.term_jump = Some(era.term_jump);
             let held_until = if is_guarded {
                 self.renew_guards(&options.guards, deadline).await?
             } else {
@@ -239,7 +239,7 @@ impl Client {
                 // It was dated by a time that the cluster has lost.
                 Err(Error::Refused(_) | Error::RetryLater(_))
                     if self.era().rewinds != era.rewinds && Instant::now() < deadline => {}
-                // The cluster's time has leapt away from the client's reckoning. No attempt was
+                // The cluster's time has jumped away from the client's reckoning. No attempt was
                 // lost, so the request never ran and none is on its way: it can be dated anew.
                 Err(Error::Refused(RpcError::Expired)) => {
                     self.refresh_aside();

@@ -54,7 +54,7 @@ impl<'a> OldIds<'a> {
         }
         let extents = extents_of(self.client, found, MAX_EXTENTS).await?;
         let mut records = extents.iter().filter_map(|(extent, _)| extent.record());
-        Ok(records.any(|(id, _)| id != file.id.alias() && (id == id.veiled() || is_old(id))))
+        Ok(records.any(|(id, _)| id != file.id.alias() && (id == id.redacted() || is_old(id))))
     }
 
     /// Stores the bytes of the file at `path` again if they have old ids. That is one save, which keeps its holes and its

@@ -27,13 +27,13 @@ use crate::pins::{LOOK_PERIOD, MAP_PERIOD};
 const PAUSE_PER_FILE: Duration = Duration::from_micros(100);
 
 /// How long a node may take to answer. A guess.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// While opens wait, a further node is asked after this long without an answer. A guess, far above a trip within a region.
 const HEDGE_AFTER: Duration = Duration::from_millis(30);
 
 /// How long an open waits for a majority. A guess that leaves a busy machine the time to dial.
-pub(crate) const OPEN_PATIENCE: Duration = Duration::from_millis(250);
+pub(crate) const OPEN_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A node that has started takes its list to be whole a few of these pauses later.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -105,7 +105,7 @@ impl Client {
     async fn send_list(&self, address: &str, list: &NameOpenFiles) -> Result<(), RpcError> {
         let peer = self.node_at(address);
         self.count_request();
-        if peer.call_within(PATIENCE, list).await? > self.map().version {
+        if peer.call_within(TIMEOUT, list).await? > self.map().version {
             self.greet_aside(peer, None);
         }
         Ok(())
@@ -130,7 +130,7 @@ impl<'a> Holders<'a> {
     /// For how long an open should wait for the next round, going by the last.
     fn worth_waiting_for(&self) -> Duration {
         match (self.failures, self.are_too_few) {
-            (0, false) => OPEN_PATIENCE,
+            (0, false) => OPEN_TIMEOUT,
             (0, true) => FIRST_LOOK,
             _ => Duration::ZERO,
         }
@@ -194,8 +194,8 @@ impl<'a> Holders<'a> {
                 self.stale.insert(address.clone());
                 calls.push(async move { client.send_list(&address, sent).await.map(|()| address) });
             }
-            let patience = if self.which == List::JustOpened { HEDGE_AFTER } else { 2 * PATIENCE };
-            match timeout(patience, calls.next()).await {
+            let time_limit = if self.which == List::JustOpened { HEDGE_AFTER } else { 2 * TIMEOUT };
+            match timeout(time_limit, calls.next()).await {
                 Ok(Some(taken)) => takers.extend(taken),
                 Ok(None) => break,
                 // The next opens must not wait for nodes that failed last time too.

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::FileId;
-use tidewater_protocol::heirs::Original;
 use tidewater_protocol::quota::Sources;
+use tidewater_protocol::successors::Original;
 use tidewater_protocol::write::{Bulk, Receipt};
 
 use crate::mutate::Recorder;
@@ -34,7 +34,7 @@ pub struct WriteOptions {
     pub copy_of: Option<Box<Original>>,
     /// The versions that the restore reads from. None of them gives way to a save of its copy.
     pub sources: Option<Arc<Sources>>,
-    /// The veiled id of a stream that the caller is writing, and may therefore move or link.
+    /// The redacted id of a stream that the caller is writing, and may therefore move or link.
     pub own_stream: Option<FileId>,
 }
 

@@ -201,7 +201,7 @@ impl Patch {
             while !range.is_empty() {
                 let (end, origin) = match base.share(file, &range) {
                     (end, Origin::Shared(Extent::Slice { id, stored, len, .. }))
-                        if *shows_id && id != id.veiled() && len == stored.size =>
+                        if *shows_id && id != id.redacted() && len == stored.size =>
                     {
                         (end, Origin::Shared(Extent::Stored(id, stored)))
                     }

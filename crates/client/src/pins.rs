@@ -18,7 +18,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
-use crate::open_files::{List, OPEN_PATIENCE};
+use crate::open_files::{List, OPEN_TIMEOUT};
 use crate::retry::deadline_after;
 
 /// How often a client with open files looks for pins that are due. It asks nobody for that. A guess
@@ -69,7 +69,7 @@ pub(crate) struct Pins {
     openers: Mutex<Vec<oneshot::Sender<()>>>,
     has_opener: Notify,
     /// How long they wait at most, once a list has been sent. It is zero if they would wait in vain.
-    patience: Mutex<Option<Duration>>,
+    time_limit: Mutex<Option<Duration>>,
     /// The files that were opened until then are in a list of lasting files that a node has taken.
     listed_until: Mutex<Option<Instant>>,
 }
@@ -100,11 +100,11 @@ impl Client {
     /// Waits a moment for a majority of nodes to hear of `pin`, so that it holds even if this client is stopped at once.
     pub async fn until_named(&self, pin: &Pin) {
         let (pins, (opener, named)) = (&self.shared.pins, oneshot::channel());
-        let patience = pins.patience.lock().unwrap_or(OPEN_PATIENCE);
-        if !pin.0.is_urgent.swap(true, Relaxed) && !patience.is_zero() {
+        let time_limit = pins.time_limit.lock().unwrap_or(OPEN_TIMEOUT);
+        if !pin.0.is_urgent.swap(true, Relaxed) && !time_limit.is_zero() {
             pins.openers.lock().push(opener);
             pins.has_opener.notify_one();
-            _ = timeout(patience, named).await;
+            _ = timeout(time_limit, named).await;
         }
     }
 
@@ -180,16 +180,16 @@ impl Client {
 }
 
 impl Pins {
-    /// Waits for `pause`, or for an open unless those are to have no `patience`. Returns the opens that wait for this round.
+    /// Waits for `pause`, or for an open unless those have a `time_limit` of zero. Returns the opens that wait for this round.
     pub async fn next_round(
         &self,
         pause: Duration,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Vec<oneshot::Sender<()>> {
-        *self.patience.lock() = Some(patience);
+        *self.time_limit.lock() = Some(time_limit);
         tokio::select! {
             biased;
-            () = self.has_opener.notified(), if !patience.is_zero() => {}
+            () = self.has_opener.notified(), if !time_limit.is_zero() => {}
             () = sleep(pause) => {}
         }
         std::mem::take(&mut self.openers.lock())

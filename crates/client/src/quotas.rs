@@ -27,8 +27,8 @@ const FAR_ANSWER_LIFE: Duration = Duration::from_secs(2);
 
 /// How long a writer waits for that answer before it goes on without, and how long if the last question got none. The
 /// first outlasts a failover, and the ledger's own wait for history that may yet give way. The second is a guess.
-const PATIENCE: Duration = Duration::from_secs(10);
-const PATIENCE_IN_SILENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(10);
+const TIMEOUT_IN_SILENCE: Duration = Duration::from_secs(2);
 
 /// How many answers are kept, and how many shards purge at once. Guesses.
 const MAX_ANSWERS: usize = 4096;
@@ -218,8 +218,8 @@ impl<'a> Quotas<'a> {
         call.beside.sort_by_key(|it| Reverse(it.amount.bytes));
         call.beside.truncate(GetRoom::MAX_BESIDE);
         let is_silent = shared.rooms.is_silent.load(Relaxed);
-        let patience = if is_silent { PATIENCE_IN_SILENCE } else { PATIENCE };
-        let hasty = self.0.with_timeout(patience.min(self.0.timeout));
+        let timeout = if is_silent { TIMEOUT_IN_SILENCE } else { TIMEOUT };
+        let hasty = self.0.with_timeout(timeout.min(self.0.timeout));
         let answer =
             Box::pin(hasty.call_replica(shared.routing.shards.of(dir).into(), &call)).await;
         shared.rooms.is_silent.store(answer.is_err(), Relaxed);

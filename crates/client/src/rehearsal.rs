@@ -34,7 +34,7 @@ struct Step {
     name: Name,
     /// From the outermost.
     quotas: Vec<DirId>,
-    /// The veiled id of the file.
+    /// The redacted id of the file.
     listed: Option<FileId>,
     /// Whether the file is the user's, or will be. No write purges another user's history.
     is_own: bool,
@@ -142,7 +142,7 @@ impl Client {
         };
         let name = parsed.name(&parsed.last())?;
         let (listed, is_own) = match self.lookup((dir, &name)).await.map(|it| it.value.entry) {
-            Ok(Entry::File(file)) => (Some(file.id.veiled()), file.access.uid == self.user().uid),
+            Ok(Entry::File(file)) => (Some(file.id.redacted()), file.access.uid == self.user().uid),
             Ok(Entry::Directory(_)) | Err(Error::FsError(..)) => (None, true),
             Err(error) => return Err(error),
         };

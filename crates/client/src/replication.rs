@@ -125,7 +125,7 @@ impl Client {
 
     async fn records_of(&self, Timed { time: seen, value }: Timed<Found>) -> Result<Records> {
         let Entry::File(file) = value.entry else { return Ok(Records::default()) };
-        if file.id == file.id.veiled() {
+        if file.id == file.id.redacted() {
             return Err(Error::FsError(FsError::AccessDenied, seen));
         }
         let mut records = Records { whole: Vec::from_iter(file.whole_record()), ..<_>::default() };

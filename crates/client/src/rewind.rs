@@ -2,7 +2,7 @@
 //!
 //! Paths, the terms of leases and versions that were learnt from those writes mean nothing in the history that goes on,
 //! and their times do not show that. So each is good only in the [`Era`] in which it was learnt. Every reply tells of
-//! the node's last leap, and every write says which leap its client knew, so no answer or effect comes before the news.
+//! the node's last term jump, and every write says which term jump its client knew, so no answer or effect comes before the news.
 //!
 //! A write must also come after all that its client has seen, and a client's word never moves the cluster's
 //! clock. So a client that has seen a time which the cluster has lost could not write until that time
@@ -29,20 +29,20 @@ use crate::{Client, Error, Result};
 const FAR_BEHIND: Duration = Duration::from_secs(2);
 
 /// How long a save that has succeeded waits to learn its fork. A guess, above a failover.
-const FORK_PATIENCE: Duration = Duration::from_secs(2);
+const FORK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A stretch of a client's life in which it has heard of no loss of writes. Later ones are greater.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Era {
-    /// The highest leap that any node has told of.
-    pub leap: u64,
+    /// The highest term jump that any node has told of.
+    pub term_jump: u64,
     pub rewinds: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Eras {
     first: Era,
-    leap: AtomicU64,
+    term_jump: AtomicU64,
     rewinds: AtomicU64,
     rewound_at_sequence: AtomicU64,
     has_inherited: AtomicBool,
@@ -50,15 +50,19 @@ pub(crate) struct Eras {
 }
 
 impl Eras {
-    pub fn new(leap: u64) -> Eras {
-        Eras { first: Era { leap, rewinds: 0 }, leap: leap.into(), ..Eras::default() }
+    pub fn new(term_jump: u64) -> Eras {
+        Eras {
+            first: Era { term_jump, rewinds: 0 },
+            term_jump: term_jump.into(),
+            ..Eras::default()
+        }
     }
 }
 
 impl Client {
     pub(crate) fn era(&self) -> Era {
-        let Eras { leap, rewinds, .. } = &self.shared.eras;
-        Era { leap: leap.load(SeqCst), rewinds: rewinds.load(SeqCst) }
+        let Eras { term_jump, rewinds, .. } = &self.shared.eras;
+        Era { term_jump: term_jump.load(SeqCst), rewinds: rewinds.load(SeqCst) }
     }
 
     /// Has `follow` told the cluster's time whenever that has gone back, before any answer is dated by it. Later times
@@ -74,7 +78,7 @@ impl Client {
 
     /// Gives the version that a save has `made` at `path` its fork, which the answer to a repeated request lacks.
     pub(crate) async fn find_fork(&self, path: &Path, made: &mut Timed<Version>) {
-        let then = self.with_timeout(FORK_PATIENCE.min(self.timeout)).at(made.time);
+        let then = self.with_timeout(FORK_TIMEOUT.min(self.timeout)).at(made.time);
         if let Ok(Entry::File(file)) =
             then.find(path, LastLink::Keep).await.map(|it| it.value.entry)
             && file.version() == made.value
@@ -95,10 +99,11 @@ impl Client {
         }
     }
 
-    /// Takes in a node's leap, and says whether that begins an era.
-    pub(crate) fn hear_of_leap(&self, leap: u64) -> bool {
-        let known = &self.shared.eras.leap;
-        let is_news = known.load(SeqCst) < leap && known.fetch_max(leap, SeqCst) < leap;
+    /// Takes in a node's term jump, and says whether that begins an era.
+    pub(crate) fn hear_of_term_jump(&self, term_jump: u64) -> bool {
+        let known = &self.shared.eras.term_jump;
+        let is_news =
+            known.load(SeqCst) < term_jump && known.fetch_max(term_jump, SeqCst) < term_jump;
         if is_news {
             self.shared.snapshots.forget_names();
         }
@@ -148,7 +153,7 @@ impl Walk<'_> {
     /// Whether this client can have learnt anything from writes that were lost.
     pub(crate) fn has_outlived_an_era(&self) -> bool {
         let eras = &self.client.shared.eras;
-        self.era != eras.first || (self.era.leap > 0 && eras.has_inherited.load(SeqCst))
+        self.era != eras.first || (self.era.term_jump > 0 && eras.has_inherited.load(SeqCst))
     }
 
     /// Whether the file `at` a name lacks appends that `version` has, and could be taken for it now or once it has grown.

@@ -15,10 +15,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::clock::Reading;
 use crate::detector::{Detector, SILENCE_LIMIT};
-use crate::retry::{FIRST_PATIENCE, Purpose, Retry};
+use crate::retry::{FIRST_TIMEOUT, Purpose, Retry};
 use crate::{Error, Result};
 
-/// Short against any patience, and long against the time that a thread needs to look at its sockets.
+/// Short against any timeout, and long against the time that a thread needs to look at its sockets.
 const TICK: Duration = Duration::from_millis(50);
 
 /// Sleeps in ticks, so that it takes longer while this process is itself short of time. That is not the node's fault.
@@ -50,14 +50,14 @@ pub(crate) async fn first_welcome(
     let mut retry = Retry::new(env, &detector, Purpose::Read, deadline);
     let (winner, first) = loop {
         greetings.push(greet(retry.failures()));
-        let patience = if retry.failures() < seeds.len() { SILENCE_LIMIT } else { FIRST_PATIENCE };
+        let timeout = if retry.failures() < seeds.len() { SILENCE_LIMIT } else { FIRST_TIMEOUT };
         let failure = tokio::select! {
             biased;
             Some(greeted) = greetings.next() => match greeted {
                 Ok(greeted) => break greeted,
                 Err(failure) => failure,
             },
-            _ = timeout_at(deadline, sleep_awake(patience)) => RpcError::Lost,
+            _ = timeout_at(deadline, sleep_awake(timeout)) => RpcError::Lost,
         };
         let mut answered = greetings.by_ref().filter_map(|greeted| ready(greeted.ok()));
         tokio::select! {

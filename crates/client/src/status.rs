@@ -22,10 +22,10 @@ use crate::divergence::{Statuses, find_diverged};
 use crate::{Client, Error, Result};
 
 /// Enough to connect to a node on another continent and ask it.
-const PATIENCE: Duration = Duration::from_millis(1500);
+const TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// For how long the nodes are asked again while none of them answers in that time. A guess.
-const TOTAL_PATIENCE: Duration = Duration::from_secs(6);
+const TOTAL_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// How many shards' lost files are looked for at once. A guess.
 const LOOKS_AT_ONCE: usize = 8;
@@ -77,7 +77,7 @@ impl Client {
                 break (nodes, storage);
             }
             // When all are silent at once, it may be the caller that was held up.
-            if began.elapsed() >= TOTAL_PATIENCE.min(self.timeout) {
+            if began.elapsed() >= TOTAL_TIMEOUT.min(self.timeout) {
                 return Err(Error::RetryLater(RpcError::Unreachable));
             }
             sleep(POLL_INTERVAL).await;
@@ -95,7 +95,7 @@ impl Client {
     /// From afar, a region whose storage nodes are all dead looks like one that is cut off. So each
     /// region speaks for itself, if it can be reached.
     async fn ask_health(&self, map: &ClusterMap) -> Vec<RegionHealth> {
-        let impatient = self.with_timeout(PATIENCE.min(self.timeout));
+        let impatient = self.with_timeout(TIMEOUT.min(self.timeout));
         let others = map.region_ids().filter(|&region| region != self.region());
         let others = others.map(async |region| {
             let replicas = map.replicas(GroupId::Registry, region).iter();
@@ -125,7 +125,7 @@ impl Client {
         call: &C,
     ) -> Option<C::Reply> {
         let peer = self.peers().node(id, &map.nodes[&id].address);
-        peer.call_within(PATIENCE.min(self.timeout), call).await.ok()
+        peer.call_within(TIMEOUT.min(self.timeout), call).await.ok()
     }
 
     /// Like [`Client::sync`], and also waits until the contents of the files that the primary had
@@ -289,11 +289,11 @@ impl ClusterStatus {
     /// How far the region's tide mark is behind the present, by the node that has heard of it last.
     pub fn lag(&self, region: RegionId) -> Option<Duration> {
         // After a cut a node's clock is as old as its mark, until both catch up. The nodes all
-        // answered within `PATIENCE`, so a clock that is further behind the primary's is not the present.
+        // answered within `TIMEOUT`, so a clock that is further behind the primary's is not the present.
         let is_primary = |id: &NodeId| self.map.nodes[id].region == self.map.primary;
         let clocks = self.nodes.iter().filter(|(id, _)| is_primary(id)).map(|(_, node)| node.clock);
         let present = clocks.max().unwrap_or_default();
-        let current = self.nodes.values().filter(|node| present.since(node.clock) <= PATIENCE);
+        let current = self.nodes.values().filter(|node| present.since(node.clock) <= TIMEOUT);
         current.filter_map(|node| node.lag(region)).min()
     }
 

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use crate::{Error, Result};
 
 /// Above a write from the farthest region and a change of leader. A mount's rename holds the kernel's locks meanwhile.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The first pause, and the longest. Guesses.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(250));
@@ -25,9 +25,9 @@ impl StreamWait {
             return false;
         }
         let waited = self.0.get_or_insert_with(Instant::now).elapsed();
-        if waited < PATIENCE {
+        if waited < TIMEOUT {
             sleep(waited.clamp(PAUSES.0, PAUSES.1)).await;
         }
-        waited < PATIENCE
+        waited < TIMEOUT
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::{Client, Error, Listed, Result};
 
 /// For each step: the counts, the directories' places, and their names. A guess, for a cluster that is overloaded.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Who has made the most reads and writes of the tree in the last few seconds, the busiest first.
 #[derive(Debug, Serialize)]
@@ -85,7 +85,7 @@ impl Top {
         let map = client.map();
         let nodes = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
         let asked = nodes.map(async |(&id, node)| {
-            (node, client.peers().node(id, &node.address).call_within(PATIENCE, &GetBusiest).await)
+            (node, client.peers().node(id, &node.address).call_within(TIMEOUT, &GetBusiest).await)
         });
         let (mut replies, mut silent_nodes) = (Vec::new(), Vec::new());
         for (node, reply) in join_all(asked).await {
@@ -134,7 +134,7 @@ fn highest<K: Clone + Ord>(
 
 /// A shard knows a directory's parent but not its name, so each parent is listed, once.
 async fn paths_of(client: &Client, dirs: &[DirId]) -> Vec<Option<String>> {
-    let client = &client.with_timeout(PATIENCE);
+    let client = &client.with_timeout(TIMEOUT);
     let unknown = || Some("?".to_owned());
     let Ok(time) = client.stat(DirId::ROOT).await.map(|it| it.as_of) else {
         return vec![unknown(); dirs.len()];
@@ -148,7 +148,7 @@ async fn paths_of(client: &Client, dirs: &[DirId]) -> Vec<Option<String>> {
         children.entry(pair[0]).or_default().insert(pair[1], None);
     }
     let searches = children.iter_mut().map(|(&dir, names)| find_names(client, dir, time, names));
-    _ = timeout_at(Instant::now() + PATIENCE, join_all(searches)).await;
+    _ = timeout_at(Instant::now() + TIMEOUT, join_all(searches)).await;
     let step = |pair: &[DirId]| match &children[&pair[0]][&pair[1]] {
         Some(name) => format!("/{name}"),
         None => "/?".to_owned(),

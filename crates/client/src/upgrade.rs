@@ -13,9 +13,9 @@ use crate::Client;
 use crate::retry::deadline_after;
 
 /// Enough to connect to a node on another continent and ask it.
-const PATIENCE: Duration = Duration::from_millis(1500);
+const TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// Nodes are dialled this far apart, so that of thousands none uses up its patience behind the others' handshakes.
+/// Nodes are dialled this far apart, so that of thousands none times out behind the others' handshakes.
 const DIAL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Between two calls to a node that has not done its part. A guess.
@@ -119,7 +119,7 @@ impl<'a> Servers<'a> {
             async move {
                 sleep(DIAL_INTERVAL * turn).await;
                 let peer = self.client.peers().node(id, &node.address);
-                (id, peer.call_within(PATIENCE.min(self.client.timeout), call).await)
+                (id, peer.call_within(TIMEOUT.min(self.client.timeout), call).await)
             }
         });
         join_all(calls).await

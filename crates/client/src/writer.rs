@@ -760,7 +760,7 @@ impl Writer {
                 return Err(Error::OutcomeUnknown(unreadable));
             }
         };
-        let has_tail = is_joined || (size > 0 && value.id != self.id.veiled());
+        let has_tail = is_joined || (size > 0 && value.id != self.id.redacted());
         let mut made = Timed { time, value };
         if has_tail && value.fork.is_none() && !self.onto.is_new_file() {
             Box::pin(self.client.find_fork(&self.path, &mut made)).await;

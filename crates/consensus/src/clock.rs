@@ -13,7 +13,7 @@ use tidewater_protocol::{DateOffset, Time};
 use tokio::time::Instant;
 
 /// How long the clock runs on after most voters were last heard, and so the most that an outage, a
-/// pause or a leap of the monotonic clock adds to any age. A guess, above the stalls of a busy node.
+/// pause or a jump of the monotonic clock adds to any age. A guess, above the stalls of a busy node.
 const RUNS_FOR: Duration = Duration::from_secs(1);
 
 /// How long it runs on among voters that have no leader. A start or an election must not stop it, since
@@ -81,7 +81,7 @@ impl Clock {
 
     /// Takes the wall clocks that can be `heard` of a group's `voters`, and runs on if they are most
     /// and such a group `is_led`, or lately was.
-    pub(crate) fn handle_pulse(&self, mut heard: Vec<DateOffset>, voters: usize, is_led: bool) {
+    pub(crate) fn handle_tick(&self, mut heard: Vec<DateOffset>, voters: usize, is_led: bool) {
         heard.sort_unstable();
         let spare = heard.len().checked_sub(voters / 2 + 1);
         *self.wall_offsets.lock() = spare.map(|spare| heard[spare]..=heard[voters / 2]);
@@ -97,7 +97,7 @@ impl Clock {
         }
     }
 
-    /// How long the clock has run. The reads are in the opposite order to the writes of a pulse, so
+    /// How long the clock has run. The reads are in the opposite order to the writes of a tick, so
     /// a new limit is never used with an old count of what was skipped.
     fn run_ns(&self) -> u64 {
         let (limit_ns, skipped_ns) = (self.limit_ns.load(SeqCst), self.skipped_ns.load(SeqCst));

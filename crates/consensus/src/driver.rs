@@ -14,9 +14,9 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use crate::addresses::Addresses;
 use crate::applier::Progress;
 use crate::job::{Done, Job};
-use crate::links::PULSE;
+use crate::links::TICK;
 use crate::message::Envelope;
-use crate::node::{Node, Request, TICK};
+use crate::node::{CHECK_PERIOD, Node, Request};
 use crate::{Disks, Machine};
 
 /// How much one turn takes in.
@@ -46,23 +46,23 @@ impl<M: Machine> Driver<M> {
         mut patient: Receiver<(Instant, Request<M>)>,
         mut envelopes: Receiver<(NodeId, Envelope)>,
     ) -> Result<(), KvError> {
-        let mut pulses = interval(PULSE);
-        pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut checks = interval(CHECK_PERIOD);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // The first patient proposal is held here. The others stay in their queue, and wake nobody.
-        let (mut waiting, mut patience) = (None, pin!(sleep(PULSE)));
+        let (mut waiting, mut timer) = (None, pin!(sleep(TICK)));
         loop {
-            let (mut pulse_is_due, round_in) = (false, self.node.next_round_in());
-            let (mut tick_is_due, mut is_round_due, mut first_request) = (false, false, None);
+            let (mut tick_is_due, round_in) = (false, self.node.next_round_in());
+            let (mut check_is_due, mut is_round_due, mut first_request) = (false, false, None);
             tokio::select! {
                 biased;
-                _ = pulses.tick() => pulse_is_due = true,
-                _ = ticks.tick(), if self.node.wants_ticks() => tick_is_due = true,
-                () = &mut patience, if waiting.is_some() => is_round_due = true,
+                _ = ticks.tick() => tick_is_due = true,
+                _ = checks.tick(), if self.node.wants_checks() => check_is_due = true,
+                () = &mut timer, if waiting.is_some() => is_round_due = true,
                 Some((deadline, first)) = patient.recv(), if waiting.is_none() => {
                     waiting = Some(first);
-                    patience.as_mut().reset(deadline);
+                    timer.as_mut().reset(deadline);
                     continue;
                 }
                 Some(done) = self.jobs.next() => self.node.handle_done(done?)?,
@@ -95,13 +95,13 @@ impl<M: Machine> Driver<M> {
                 waiting.take().into_iter().chain(later).for_each(|it| self.node.handle_request(it));
             }
             // After the envelopes, so that nobody is thought silent whose beat was waiting here.
-            if pulse_is_due {
-                self.node.handle_room(self.disks.log.is_out_of_room());
-                self.node.handle_pulse(self.env.wall_time());
-            }
             if tick_is_due {
+                self.node.handle_room(self.disks.log.is_out_of_room());
+                self.node.handle_tick(self.env.wall_time());
+            }
+            if check_is_due {
                 let known = self.addresses.all();
-                self.node.handle_tick(|node| known.get(&node).is_some_and(Peer::is_connected));
+                self.node.handle_check(|node| known.get(&node).is_some_and(Peer::is_connected));
             }
             self.node.turn();
             self.apply()?;

@@ -72,9 +72,9 @@ pub struct Shared<M> {
     pub safe_times: watch::Sender<()>,
     pub sealed: watch::Sender<()>,
     pub bulletin: Arc<ReadVoteTable>,
-    /// Whether this node or a partner has a diverged replica, as of the last pulse.
+    /// Whether this node or a partner has a diverged replica, as of the last tick.
     pub knows_of_divergence: AtomicBool,
-    /// Whether a job has waited for the disk for many seconds, as of the last pulse.
+    /// Whether a job has waited for the disk for many seconds, as of the last tick.
     pub is_disk_hung: AtomicBool,
     pub marks: watch::Sender<Marks>,
     /// The log time up to which states may be stored (see `node/held_flush.rs`).

@@ -38,7 +38,7 @@ const MAX_QUEUED_REQUESTS: usize = 65_536;
 const MAX_QUEUED_ENVELOPES: usize = 16_384;
 
 /// How long a node that is stopping tries to find new leaders for its groups.
-const HAND_OVER_PATIENCE: Duration = Duration::from_secs(2);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The replicas of one node. Cheap to clone. They run until the last clone is dropped.
 pub struct Host<M: Machine>(Arc<Handles<M>>);
@@ -356,7 +356,7 @@ impl<M: Machine> Host<M> {
     pub async fn hand_over(&self) {
         let (reply, done) = oneshot::channel();
         self.tell(Request::HandOver(reply)).await;
-        drop(tokio::time::timeout(HAND_OVER_PATIENCE, done).await);
+        drop(tokio::time::timeout(HAND_OVER_TIMEOUT, done).await);
     }
 
     /// Waits until a fault has stopped the replicas. The process should then end.

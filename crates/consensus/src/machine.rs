@@ -18,9 +18,9 @@ pub trait Machine: Send + Sync + Sized + 'static {
         command: &[u8],
     ) -> Result<Self::Output, KvError>;
 
-    /// The log leaps after the entry that was applied last, at `time`. So the group may once have had
+    /// The log's term jumps after the entry that was applied last, at `time`. So the group may once have had
     /// other entries from here on, and have lost them.
-    fn handle_leap(&mut self, _state: &mut dyn State, _time: Time) {}
+    fn handle_term_jump(&mut self, _state: &mut dyn State, _time: Time) {}
 
     /// The earliest time after which a later entry may still change the past, as the end of a transaction
     /// does. The group's *safe time* is the lower of this and its log time.

@@ -22,11 +22,11 @@ pub struct RoleState {
     pub has_lost: bool,
     /// The index of the last change of members that it has applied.
     pub members: u64,
-    /// The term of the last leap that it has applied, or zero. Once this has risen, the group may have
+    /// The term of the last jump that it has applied, or zero. Once this has risen, the group may have
     /// lost entries, so whoever follows its changes must read them all again.
-    pub leap: u64,
-    /// The log time at that leap, or zero. A replica that is not past it may have entries that were lost.
-    pub leap_time: Time,
+    pub term_jump: u64,
+    /// The log time at that term jump, or zero. A replica that is not past it may have entries that were lost.
+    pub term_jump_time: Time,
 }
 
 /// The groups that a node holds a state of.

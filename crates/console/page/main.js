@@ -6,7 +6,7 @@ import { overview } from "./overview.js";
 import { top } from "./top.js";
 
 const POLL_MS = 1000;
-const PATIENCE_MS = 15_000;
+const TIMEOUT_MS = 15_000;
 const VIEWS = new Map(Object.entries({ overview, directory, file, snapshots, top }));
 
 const byId = (id) => document.getElementById(id);
@@ -46,7 +46,7 @@ async function show() {
 async function ask(address) {
   try {
     const headers = { Authorization: `Bearer ${sessionStorage.token ?? ""}` };
-    const response = await fetch(address, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+    const response = await fetch(address, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
     return { status: response.status, text: await response.text() };
   } catch {
     return { status: 0, text: "the console does not answer" };

@@ -14,7 +14,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 /// Enough to connect to a node on another continent and ask it.
-const PATIENCE: Duration = Duration::from_millis(1500);
+const TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// However many are looking, the nodes are not asked more often than this.
 const FRESH_FOR: Duration = Duration::from_millis(700);
@@ -46,7 +46,7 @@ pub struct Sampler {
 
 impl Sampler {
     pub fn new(client: Client) -> Sampler {
-        Sampler { client: client.with_timeout(PATIENCE), recent: Mutex::default() }
+        Sampler { client: client.with_timeout(TIMEOUT), recent: Mutex::default() }
     }
 
     pub async fn window(&self) -> Result<Window> {
@@ -111,5 +111,5 @@ impl Window {
 /// Asks one node once.
 pub async fn ask<C: Call>(client: &Client, node: NodeId, call: &C) -> Option<C::Reply> {
     let peer = client.peers().node(node, &client.map().nodes.get(&node)?.address);
-    peer.call_within(PATIENCE, call).await.ok()
+    peer.call_within(TIMEOUT, call).await.ok()
 }

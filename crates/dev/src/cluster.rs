@@ -27,11 +27,11 @@ const RELAY: &str = "relay";
 const AS_OPERATOR: &[&str] = &["--accept-new-disks"];
 
 /// How long a cluster or a node may take to start, on a machine that may be small and busy.
-const START_PATIENCE: Duration = Duration::from_secs(120);
+const START_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How long processes get to stop by themselves, and then to vanish once killed.
-const STOP_PATIENCE: Duration = Duration::from_secs(5);
-const KILL_PATIENCE: Duration = Duration::from_secs(60);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -143,7 +143,7 @@ impl DevCluster {
         };
         let joined: Vec<_> = nodes.iter().filter(is_joined).collect();
         let is_new = self.dir.join(NEW_FILE).exists();
-        let serves = until(START_PATIENCE, async || {
+        let serves = until(START_TIMEOUT, async || {
             if let Some(node) = joined.iter().find(|node| self.process(&node.name).pid().is_none())
             {
                 return Ok(Err(self.has_ended(&node.name)));
@@ -178,7 +178,7 @@ impl DevCluster {
 
     /// Kills one node, and waits until it has let go of its files.
     pub async fn kill(&self, name: &str) -> Result<()> {
-        self.stop_all(&[name.to_owned()], Signal::KILL, KILL_PATIENCE).await
+        self.stop_all(&[name.to_owned()], Signal::KILL, KILL_TIMEOUT).await
     }
 
     /// Stops one node by `signal`, and waits until it has gone.
@@ -188,7 +188,7 @@ impl DevCluster {
             return Ok(self.node(name).map(drop)?);
         }
 
-        self.stop_all(&[name.to_owned()], signal, KILL_PATIENCE).await
+        self.stop_all(&[name.to_owned()], signal, KILL_TIMEOUT).await
     }
 
     /// An address for a new node of `region`, which the other regions reach through the relay.
@@ -205,7 +205,7 @@ impl DevCluster {
     /// Kills those of the nodes that run, all at once, and drops what a reboot of their machines would.
     pub async fn power_off(&self, names: &[String]) -> Result<()> {
         let nodes = names.iter().map(|name| self.node(name)).collect::<Result<Vec<_>, _>>()?;
-        self.stop_all(names, Signal::KILL, KILL_PATIENCE).await?;
+        self.stop_all(names, Signal::KILL, KILL_TIMEOUT).await?;
         nodes.iter().try_for_each(|node| self.forget_high_water(&node.name))
     }
 
@@ -222,8 +222,8 @@ impl DevCluster {
     /// Stops every process. The data stays, and nothing else does, as after a reboot.
     pub async fn down(&self) -> Result<()> {
         let all = Process::names(&self.dir);
-        if self.stop_all(&all, Signal::TERM, STOP_PATIENCE).await.is_err() {
-            self.stop_all(&all, Signal::KILL, KILL_PATIENCE).await?;
+        if self.stop_all(&all, Signal::TERM, STOP_TIMEOUT).await.is_err() {
+            self.stop_all(&all, Signal::KILL, KILL_TIMEOUT).await?;
         }
         self.planned().iter().try_for_each(|node| self.forget_high_water(&node.name))
     }
@@ -300,7 +300,7 @@ impl DevCluster {
         answers: impl AsyncFn() -> Result<()>,
     ) -> Result<()> {
         let (process, mut started) = (self.process(name), false);
-        let answered = until(START_PATIENCE, async || {
+        let answered = until(START_TIMEOUT, async || {
             if started && process.pid().is_none() {
                 return Ok(Err(self.has_ended(name)));
             }
@@ -313,12 +313,12 @@ impl DevCluster {
         answered.await.with_context(|| format!("{name} runs but does not answer"))?
     }
 
-    async fn stop_all(&self, names: &[String], signal: Signal, patience: Duration) -> Result<()> {
+    async fn stop_all(&self, names: &[String], signal: Signal, timeout: Duration) -> Result<()> {
         for name in names {
             self.process(name).signal(signal)?;
             self.process(name).signal(Signal::CONT)?;
         }
-        until(patience, async || {
+        until(timeout, async || {
             match names.iter().find(|name| self.process(name).pid().is_some()) {
                 Some(name) => bail!("{name} does not stop"),
                 None => Ok(()),
@@ -352,9 +352,9 @@ impl DevCluster {
     }
 }
 
-/// Tries until it succeeds. If patience runs out first, returns the last error.
-async fn until<T>(patience: Duration, mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + patience;
+/// Tries until it succeeds. If the time runs out first, returns the last error.
+async fn until<T>(timeout: Duration, mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + timeout;
     loop {
         match attempt().await {
             Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,

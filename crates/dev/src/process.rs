@@ -14,7 +14,7 @@ use tokio::process::Command;
 const LAST_LINES: usize = 8;
 
 /// A thread that is inside a slow call to the disk stops only when that returns.
-const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One named process of a cluster, which may or may not be running.
 ///
@@ -72,7 +72,7 @@ impl Process {
             sent => sent?,
         }
         // One thread takes the signal, and until it gets a core the others go on answering.
-        let give_up = Instant::now() + PAUSE_PATIENCE;
+        let give_up = Instant::now() + PAUSE_TIMEOUT;
         while signal == Signal::STOP && has_running_thread(pid) && Instant::now() < give_up {
             std::thread::sleep(Duration::from_millis(1));
         }

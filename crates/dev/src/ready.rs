@@ -12,7 +12,7 @@ use tidewater_protocol::{Call, NodeKind, RpcError};
 use crate::REGIONS;
 use crate::plan::PlannedNode;
 
-const CALL_PATIENCE: Duration = Duration::from_secs(5);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Succeeds if the node gives any answer at all.
 pub async fn answers(peers: &Peers, node: &PlannedNode) -> Result<()> {
@@ -68,5 +68,5 @@ async fn has_caught_up(env: &Env, peers: &Peers, node: &PlannedNode) -> Result<(
 }
 
 async fn ask<C: Call>(peers: &Peers, node: &PlannedNode, call: &C) -> Result<C::Reply, RpcError> {
-    peers.node(node.id, &node.address).call_within(CALL_PATIENCE, call).await
+    peers.node(node.id, &node.address).call_within(CALL_TIMEOUT, call).await
 }

@@ -12,10 +12,10 @@ use tidewater_protocol::volume::{DiskAt, OpenVolumes, Probe, ProbedHealth, Regio
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId, RpcError};
 
 /// Enough to connect to a node on another continent and ask it.
-const PATIENCE: Duration = Duration::from_millis(1500);
+const TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The nodes of a region are dialled this far apart. A handshake takes about half a millisecond here, so of 1,500 that were
-/// begun at once the last would use up their patience in the queue.
+/// begun at once the last would time out in the queue.
 const DIAL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct Storage {
@@ -37,7 +37,7 @@ pub struct Storage {
 
 impl Storage {
     pub async fn ask(client: &Client, region: RegionId) -> Storage {
-        let (map, client) = (client.map(), client.with_timeout(PATIENCE.min(client.timeout())));
+        let (map, client) = (client.map(), client.with_timeout(TIMEOUT.min(client.timeout())));
         let nodes = (0..).zip(map.nodes_in(region, NodeKind::Storage));
         let roll_call = nodes.map(async |(turn, (id, node))| {
             tokio::time::sleep(DIAL_INTERVAL * turn).await;
@@ -45,8 +45,8 @@ impl Storage {
             // A storage node does not know `Status`, and saying so is answer enough. Only an admin gets
             // its vitals, for which it has to wait for its disks.
             let (status, vitals) = tokio::join!(
-                peer.call_within(PATIENCE, &Status),
-                peer.call_within(PATIENCE, &Vitals)
+                peer.call_within(TIMEOUT, &Status),
+                peer.call_within(TIMEOUT, &Vitals)
             );
             let is_absent = matches!(
                 status,

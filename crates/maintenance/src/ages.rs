@@ -3,7 +3,7 @@
 //! A file's id says when it was born, by its writer's word. A file that is said to be born in the
 //! future cannot be reaped at once, since an honest writer's reckoning is ahead after an outage. It
 //! counts as born when this node first finds it, for as long as its birth stays in the future. The clock
-//! that was asked may have been behind, and leap, so this node's own time must have passed as well.
+//! that was asked may have been behind, and jump, so this node's own time must have passed as well.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use tidewater_protocol::node::{ClockReading, ReadClock};
 use tidewater_protocol::{FileId, GroupId, Time};
 use tokio::time::Instant;
 
-use crate::keeper::{Maintenance, TaskError};
+use crate::worker::{Maintenance, TaskError};
 
 /// An id gives its file's birth rounded down to this.
 const BIRTH_PRECISION: Duration = Duration::from_secs(1);
@@ -95,7 +95,7 @@ impl Maintenance {
 }
 
 #[test]
-fn a_leap_of_the_clock_ages_no_file_that_seemed_to_be_from_the_future() {
+fn a_jump_of_the_clock_ages_no_file_that_seemed_to_be_from_the_future() {
     let (start, seconds) = (Instant::now(), Duration::from_secs);
     let is_old = |born_s: u64, readings: &[(u64, u64)]| {
         let born = Time::ZERO + seconds(born_s);

@@ -21,11 +21,11 @@ use tidewater_protocol::{NodeId, RegionId};
 use tokio::time::timeout;
 
 use crate::courier::Trip;
-use crate::keeper::Maintenance;
+use crate::worker::Maintenance;
 
 /// A reader who has joined a trip waits no longer than this for its batch, which one slow disk can hold up.
 /// A guess, at a few round trips.
-const READER_PATIENCE: Duration = Duration::from_millis(700);
+const READER_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// One span of a batch.
 struct Member {
@@ -47,22 +47,22 @@ struct Item {
 }
 
 struct Batch<'a> {
-    keeper: &'a Maintenance,
+    worker: &'a Maintenance,
     members: Vec<Member>,
 }
 
 /// Copies what it can of `spans`, which must fit one call. Returns those that every local disk then holds.
 pub async fn copy_batch(
-    keeper: &Arc<Maintenance>,
+    worker: &Arc<Maintenance>,
     origin: RegionId,
     spans: Vec<SpanId>,
 ) -> Vec<SpanId> {
     let members: Vec<_> =
-        spans.into_iter().filter_map(|id| Member::admit(keeper, id, origin)).collect();
+        spans.into_iter().filter_map(|id| Member::admit(worker, id, origin)).collect();
     let mut trips: BTreeMap<_, _> = members.iter().map(|it| (it.id, it.trip.clone())).collect();
-    let mut copying = pin!(Batch { keeper, members }.copy());
+    let mut copying = pin!(Batch { worker, members }.copy());
     let whole = loop {
-        if let Ok(whole) = timeout(READER_PATIENCE, &mut copying).await {
+        if let Ok(whole) = timeout(READER_TIMEOUT, &mut copying).await {
             break whole;
         }
         let holds_up_reader = |_: &SpanId, trip: &mut Trip| {
@@ -70,30 +70,30 @@ pub async fn copy_batch(
             progress.urgent && progress.span.is_none()
         };
         for (id, trip) in trips.extract_if(.., holds_up_reader) {
-            keeper.end_trip(id, origin, trip, false);
+            worker.end_trip(id, origin, trip, false);
         }
     };
     for (id, trip) in whole.iter().filter_map(|id| trips.remove_entry(id)) {
-        keeper.end_trip(id, origin, trip, true);
+        worker.end_trip(id, origin, trip, true);
     }
-    trips.into_iter().for_each(|(id, trip)| keeper.end_trip(id, origin, trip, false));
+    trips.into_iter().for_each(|(id, trip)| worker.end_trip(id, origin, trip, false));
     whole
 }
 
 impl Member {
-    fn admit(keeper: &Maintenance, id: SpanId, origin: RegionId) -> Option<Member> {
-        let site = |region| keeper.mirror.site(id.volume, region).ok().map(|(_, site)| site);
-        let (here, abroad) = (site(keeper.region)?, site(origin)?);
-        let trip = keeper.courier.begin_trip(id)?;
+    fn admit(worker: &Maintenance, id: SpanId, origin: RegionId) -> Option<Member> {
+        let site = |region| worker.mirror.site(id.volume, region).ok().map(|(_, site)| site);
+        let (here, abroad) = (site(worker.region)?, site(origin)?);
+        let trip = worker.courier.begin_trip(id)?;
         Some(Member { id, trip, here, abroad, lacking: Vec::new(), has_dropped_out: false })
     }
 
     /// Where its data blocks are abroad, if they are needed.
-    fn sources(&self, keeper: &Maintenance) -> Vec<(usize, DiskAt)> {
-        let is_heard = |node| !keeper.mirror.is_silent(node);
+    fn sources(&self, worker: &Maintenance) -> Vec<(usize, DiskAt)> {
+        let is_heard = |node| !worker.mirror.is_silent(node);
         match self.id.geometry {
             _ if self.lacking.is_empty() => Vec::new(),
-            Geometry::Copies => Vec::from_iter(keeper.courier.sources.best(&self.abroad, is_heard)),
+            Geometry::Copies => Vec::from_iter(worker.courier.sources.best(&self.abroad, is_heard)),
             code => self.abroad.holders().take(code.data()).collect(),
         }
     }
@@ -103,7 +103,7 @@ impl Batch<'_> {
     async fn copy(mut self) -> Vec<SpanId> {
         // The turn comes first, so that what the disks say is fresh when it is acted on.
         let bytes = self.members.iter().map(|member| member.id.len).sum();
-        let _turn = self.keeper.courier.batch_turn(bytes).await;
+        let _turn = self.worker.courier.batch_turn(bytes).await;
         self.look().await;
         for member in &mut self.members {
             // What the local disks can complete among themselves must not cross the link again.
@@ -119,14 +119,14 @@ impl Batch<'_> {
         if let Some(born) =
             whole.iter().map(|it| it.file.born()).min().filter(|_| !spans.is_empty())
         {
-            self.keeper.courier.arrivals.note(born);
+            self.worker.courier.arrivals.note(born);
         }
         whole
     }
 
     /// Finds out which blocks the local disks lack.
     async fn look(&mut self) {
-        let (keeper, members) = (self.keeper, &self.members);
+        let (worker, members) = (self.worker, &self.members);
         let ask = |node, items: Vec<Item>| async move {
             let confirm = |&Item { position, block, at }| ConfirmBlock {
                 disk: at.disk,
@@ -134,7 +134,7 @@ impl Batch<'_> {
                 block,
             };
             let call = ConfirmBlocks(items.iter().map(confirm).collect());
-            keeper.ask_for_many(node, call, Bytes::new()).await.unwrap_or_default().0
+            worker.ask_for_many(node, call, Bytes::new()).await.unwrap_or_default().0
         };
         let answers = self.ask_each_node(|it| it.here.holders().collect(), ask).await;
         self.members.iter_mut().for_each(|member| member.lacking.clear());
@@ -152,12 +152,12 @@ impl Batch<'_> {
 
     /// Reads each member that is needed, and hands it to the readers who have joined its trip.
     async fn read(&mut self) -> Vec<Option<Arc<CodedSpan>>> {
-        let keeper = self.keeper;
+        let worker = self.worker;
         let ask = |node, items: Vec<Item>| async move {
             let call = ReadBlocks(items.iter().map(|it| (it.at.disk, it.block)).collect());
             let bytes = items.iter().map(|it| it.block.span.block_bytes()).sum();
-            let read = keeper.ask_for_many(node, call, Bytes::new());
-            let reply = keeper.courier.sources.queue(node, bytes, read).await;
+            let read = worker.ask_for_many(node, call, Bytes::new());
+            let reply = worker.courier.sources.queue(node, bytes, read).await;
             let (outcomes, mut payload) = reply.unwrap_or_default();
             let cut = |(outcome, item): (Result<(), _>, Item)| {
                 outcome.map(|()| payload.split_to(payload.len().min(item.block.span.block_bytes())))
@@ -165,7 +165,7 @@ impl Batch<'_> {
             outcomes.into_iter().zip(items).map(cut).collect()
         };
         let mut data: Vec<_> = self.members.iter().map(|it| (it.id, Vec::new())).collect();
-        let mut answers = self.ask_each_node(|it| it.sources(keeper), ask).await;
+        let mut answers = self.ask_each_node(|it| it.sources(worker), ask).await;
         answers.sort_by_key(|(item, _)| item.block.index);
         for (item, answer) in answers {
             data[item.position].1.extend(answer.and_then(Result::ok));
@@ -174,7 +174,7 @@ impl Batch<'_> {
             |(id, data): (SpanId, Vec<Bytes>)| CodedSpan::as_written(id, &data).ok().map(Arc::new);
         let bytes = self.members.iter().map(|member| member.id.len as usize).sum();
         let checking = move || Vec::from_iter(data.into_iter().map(check));
-        let spans = keeper.background.compute(bytes, checking).await;
+        let spans = worker.background.compute(bytes, checking).await;
         for (member, span) in self.members.iter_mut().zip(&spans) {
             match span {
                 Some(span) => member.trip.send_modify(|it| it.span = Some(Ok(span.clone()))),
@@ -185,7 +185,7 @@ impl Batch<'_> {
     }
 
     async fn store(&mut self, spans: &[Option<Arc<CodedSpan>>]) {
-        let (keeper, members) = (self.keeper, &self.members);
+        let (worker, members) = (self.worker, &self.members);
         let ask = |node, items: Vec<Item>| async move {
             let (mut writes, mut data) = (Vec::new(), Vec::new());
             for Item { position, block, at } in items {
@@ -196,7 +196,7 @@ impl Batch<'_> {
                 data.push(&coded.data()[..]);
             }
             let payload = Bytes::from(data.concat());
-            let reply = keeper.ask_for_many(node, WriteBlocks(writes), payload);
+            let reply = worker.ask_for_many(node, WriteBlocks(writes), payload);
             reply.await.unwrap_or_default().0
         };
         for (item, answer) in self.ask_each_node(|it| it.lacking.clone(), ask).await {

@@ -1,4 +1,4 @@
-//! The keeper's calls to other storage nodes, and how long it waits for them.
+//! The worker's calls to other storage nodes, and how long it waits for them.
 
 use std::time::Duration;
 
@@ -11,11 +11,11 @@ use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{Call, NodeId, NodeKind, RpcError};
 use tokio::time::sleep;
 
-use crate::keeper::{Maintenance, TaskError};
 use crate::mirror::POLL_PERIOD;
+use crate::worker::{Maintenance, TaskError};
 
 /// The longest wait for a node that is alive. Its disk may hang, or a frame be lost.
-const CALL_PATIENCE: Duration = Duration::from_secs(15);
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A node that is too busy for a block is asked again this often, this many times.
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
@@ -58,7 +58,7 @@ impl Maintenance {
     where
         C: Call<Reply = Result<T, BlockServiceError>>,
     {
-        Ok(self.peer(node)?.call_within(CALL_PATIENCE, &call).await??)
+        Ok(self.peer(node)?.call_within(CALL_TIMEOUT, &call).await??)
     }
 
     /// Reads one whole block, and checks its pages.

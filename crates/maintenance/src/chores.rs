@@ -23,7 +23,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
 use crate::batch_copy::copy_batch;
-use crate::keeper::{Maintenance, TaskError};
+use crate::worker::{Maintenance, TaskError};
 
 /// How many new chores, and how many repeated ones, may be under way. At 150 ms a round trip that
 /// allows some thousands of small files a second on each node.
@@ -196,7 +196,7 @@ impl Queue {
 
 /// Follows those shards of one replica set that are this node's.
 struct Follower {
-    keeper: Arc<Maintenance>,
+    worker: Arc<Maintenance>,
     queues: Mutex<BTreeMap<ShardId, Queue>>,
     allowances: Allowances,
     /// Whether the last chores came by way of the registry's set. The reports then go that way too.
@@ -218,9 +218,9 @@ impl Maintenance {
         loop {
             let sets = self.client.map().sets(self.region).len();
             let follow = |set| {
-                let (keeper, allowances) = (self.clone(), allowances.clone());
+                let (worker, allowances) = (self.clone(), allowances.clone());
                 let (queues, has_detour) = Default::default();
-                Arc::new(Follower { keeper, queues, allowances, has_detour }).run(set, sets)
+                Arc::new(Follower { worker, queues, allowances, has_detour }).run(set, sets)
             };
             join_all((0..sets).map(follow)).await;
         }
@@ -285,8 +285,8 @@ impl Follower {
     /// Returns when the region has another number of replica sets.
     async fn run(self: Arc<Self>, set: usize, sets: usize) {
         let claiming = async {
-            while self.keeper.client.map().sets(self.keeper.region).len() == sets {
-                self.claim(&self.keeper.claimed_shards(set, sets));
+            while self.worker.client.map().sets(self.worker.region).len() == sets {
+                self.claim(&self.worker.claimed_shards(set, sets));
                 sleep(CLAIM_PERIOD).await;
             }
         };
@@ -381,7 +381,7 @@ impl Follower {
 
     /// This node keeps its shards for as long as the registry hears it, even if it has lost the way to their own set.
     async fn ask(&self, group: GroupId, call: &Chores) -> Option<Vec<ChorePage>> {
-        let Maintenance { client, region, .. } = &*self.keeper;
+        let Maintenance { client, region, .. } = &*self.worker;
         let set_of = |group| client.map().set_of(group, *region);
         let (pages, is_detour) = match client.call_replica(group, call).await {
             Ok(pages) => (pages, false),
@@ -395,7 +395,7 @@ impl Follower {
     /// Has a shard log a report, and says whether it is known to have.
     async fn log(&self, call: &Upkeep) -> bool {
         let way = if self.has_detour.load(Relaxed) { GroupId::Registry } else { call.shard.into() };
-        self.keeper.client.call_leader(way, call).await.is_ok()
+        self.worker.client.call_leader(way, call).await.is_ok()
     }
 
     /// Starts the chores that are neither under way nor done, as `allowance` permits. Those of all shards share batches.
@@ -411,7 +411,7 @@ impl Follower {
             queue.handle_suspicion(suspected);
             chores.retain(|chore| queue.begin(chore));
             drop(queues);
-            let is_courier = !chores.is_empty() && self.keeper.is_first_courier(shard);
+            let is_courier = !chores.is_empty() && self.worker.is_first_courier(shard);
             for chore in chores {
                 let group = groups.entry(Grouping::of(&chore, is_courier)).or_default();
                 group.push(Begun { shard, suspected, chore });
@@ -432,7 +432,7 @@ impl Follower {
         for (grouping, batch) in batches {
             let turn = allowance.clone().acquire_many_owned(batch.len() as u32).await;
             let turn = turn.expect("an allowance is never closed");
-            self.keeper.client.env().spawn(self.clone().work(grouping, batch, turn));
+            self.worker.client.env().spawn(self.clone().work(grouping, batch, turn));
         }
     }
 
@@ -440,13 +440,13 @@ impl Follower {
     /// each waited for all of them would leave the link idle.
     fn split_by_source(&self, grouping: Grouping, group: Vec<Begun>) -> Vec<Vec<Begun>> {
         let is_backlog =
-            grouping.batch_len(&group) < group.len() || self.keeper.courier.sources.is_any_long();
+            grouping.batch_len(&group) < group.len() || self.worker.courier.sources.is_any_long();
         let (Grouping::ShortCopies(origin), true) = (grouping, is_backlog) else {
             return vec![group];
         };
         let mut parts = BTreeMap::<_, Vec<Begun>>::new();
         for begun in group {
-            let site = self.keeper.mirror.site(begun.chore.layout.spans[0].volume, origin).ok();
+            let site = self.worker.mirror.site(begun.chore.layout.spans[0].volume, origin).ok();
             let source = site.and_then(|(_, site)| site.disks.first().map(|at| at.node));
             parts.entry(source).or_default().push(begun);
         }
@@ -463,15 +463,15 @@ impl Follower {
         let chores = Vec::from_iter(batch.iter().map(|begun| &begun.chore));
         match grouping {
             Grouping::Erasures => {
-                for (begun, done) in batch.iter().zip(self.keeper.erase_purged(&chores).await) {
+                for (begun, done) in batch.iter().zip(self.worker.erase_purged(&chores).await) {
                     self.finish(begun, if done { Ending::Done } else { Ending::Failed });
                 }
                 return;
             }
             Grouping::ShortCopies(origin) => {
-                let spans = chores.iter().filter_map(|chore| self.keeper.spans_of(chore).ok());
+                let spans = chores.iter().filter_map(|chore| self.worker.spans_of(chore).ok());
                 let spans = Vec::from_iter(spans.flatten().filter(|span| span.is_valid()));
-                let whole = copy_batch(&self.keeper, origin, spans).await;
+                let whole = copy_batch(&self.worker, origin, spans).await;
                 let whole = BTreeSet::from_iter(whole.into_iter().map(|span| span.file));
                 for begun in batch.extract_if(.., |begun| whole.contains(&begun.chore.file)) {
                     self.finish(&begun, Ending::Done);
@@ -481,8 +481,8 @@ impl Follower {
         }
         for begun in batch {
             let (follower, turn) = (self.clone(), turns.split(1));
-            self.keeper.client.env().spawn(async move {
-                follower.finish(&begun, follower.keeper.copy(&begun.chore).await);
+            self.worker.client.env().spawn(async move {
+                follower.finish(&begun, follower.worker.copy(&begun.chore).await);
                 drop(turn);
             });
         }
@@ -506,7 +506,7 @@ impl Follower {
 
     /// A report that fails is forgotten, since the next attempt at the chore finds the same.
     async fn report_lost(&self) {
-        let region = self.keeper.region;
+        let region = self.worker.region;
         loop {
             sleep(RETRY_PAUSE).await;
             let calls: Vec<_> = (self.queues.lock().iter_mut())
@@ -523,9 +523,9 @@ impl Follower {
 
     /// Logs what is done. While the primary is out of reach this fails, and the copying goes on.
     async fn report(&self) {
-        let region = self.keeper.region;
+        let region = self.worker.region;
         loop {
-            let late_after = self.keeper.longest_open();
+            let late_after = self.worker.longest_open();
             let due =
                 |(&shard, queue): (&ShardId, &Queue)| Some((shard, queue.next_report(late_after)?));
             let done: Vec<_> = self.queues.lock().iter().filter_map(due).collect();

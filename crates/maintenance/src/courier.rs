@@ -23,13 +23,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::arrivals::{Arrivals, Ending};
 use crate::calls::Lane;
-use crate::gather::DISK_PATIENCE;
+use crate::gather::DISK_TIMEOUT;
 use crate::holding::SpanPresence;
-use crate::keeper::{Maintenance, TaskError};
 use crate::kept::{Limits, TtlCache};
 use crate::lending::reply;
 use crate::mirror::POLL_PERIOD;
 use crate::sources::SourceQueues;
+use crate::worker::{Maintenance, TaskError};
 
 /// How many bytes of the backlog may be under way. A link of 150 ms and 400 MB/s holds 60 MB, and as
 /// much again is being coded and stored.
@@ -46,8 +46,8 @@ const MAX_BACKLOG_TRIPS: usize = MAX_TRIPS / 4 * 3;
 const KEPT_SPANS: Limits = Limits { age: Duration::from_secs(5), bytes: 192 << 20, copies: 1024 };
 
 /// How long a caller waits for a trip before it is told to ask again.
-const READER_PATIENCE: Duration = Duration::from_secs(1);
-const BACKLOG_PATIENCE: Duration = Duration::from_secs(10);
+const READER_TIMEOUT: Duration = Duration::from_secs(1);
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A trip that has queued for longer asks the disks again. Another node may have brought its span.
 const HOLDING_AGES: Duration = Duration::from_millis(100);
@@ -130,7 +130,7 @@ impl SpanFetcher {
 impl Maintenance {
     /// Has a span's courier store it in this region. Succeeds once every disk holds its block.
     pub async fn send_for(&self, span: SpanId, origin: RegionId) -> Result<(), TaskError> {
-        // A courier is tried even if the registry thinks it silent. Keepers hear that at different
+        // A courier is tried even if the registry thinks it silent. Workers hear that at different
         // times, and would choose different couriers.
         for node in couriers(&self.client.map(), self.region, span) {
             if self.mirror.is_stranded(node) {
@@ -154,7 +154,7 @@ impl Maintenance {
         call: CopySpan,
     ) -> Result<Result<(), BlockServiceError>, RpcError> {
         let mut trip = self.join(call.span, call.origin, false)?;
-        let over = timeout(BACKLOG_PATIENCE, trip.wait_for(|progress| progress.whole.is_some()));
+        let over = timeout(BACKLOG_TIMEOUT, trip.wait_for(|progress| progress.whole.is_some()));
         let outcome = match over.await {
             Ok(Ok(progress)) if progress.whole == Some(true) => Ok(()),
             Ok(Ok(progress))
@@ -241,21 +241,21 @@ impl Maintenance {
     async fn bring(&self, id: SpanId, origin: RegionId, trip: &Trip) -> bool {
         let is_wanted =
             |holding: &SpanPresence| trip.borrow().urgent || holding.is_worth_filling(id);
-        let patience = |node| async move {
+        let give_up = |node| async move {
             until_urgent(trip).await;
             let map = self.client.map();
             let is_near = map.nodes.get(&node).is_some_and(|it| it.region == self.region);
-            let step = if is_near { STALL_STEP } else { DISK_PATIENCE };
-            _ = timeout(DISK_PATIENCE, Box::pin(self.urgent.until_stalled(&map, node, step))).await;
+            let step = if is_near { STALL_STEP } else { DISK_TIMEOUT };
+            _ = timeout(DISK_TIMEOUT, Box::pin(self.urgent.until_stalled(&map, node, step))).await;
         };
-        let look = || self.holding_until(id, self.region, patience);
+        let look = || self.holding_until(id, self.region, give_up);
         let mut holding = look().await;
         trip.send_modify(|progress| progress.is_cut_off = holding.is_cut_off);
         if !is_wanted(&holding) {
             return holding.is_whole();
         }
         // What is bound to fail must find that out before it takes a turn from what is not.
-        let sources = self.sources(id, origin, &holding, patience).await;
+        let sources = self.sources(id, origin, &holding, give_up).await;
         let queued = Instant::now();
         let _turn = if sources.is_empty() { None } else { self.courier.turn(id, trip).await };
         if queued.elapsed() > HOLDING_AGES {
@@ -361,7 +361,7 @@ async fn read_from(
     mut trip: watch::Receiver<Progress>,
 ) -> Result<Arc<CodedSpan>, BlockServiceError> {
     let has_news = |progress: &Progress| progress.span.is_some() || progress.whole.is_some();
-    _ = timeout(READER_PATIENCE, trip.wait_for(has_news)).await;
+    _ = timeout(READER_TIMEOUT, trip.wait_for(has_news)).await;
     // A trip may end without reading the span, if it saw no need just before the reader joined.
     trip.borrow().span.clone().ok_or(BlockServiceError::Pending)?
 }

@@ -11,8 +11,8 @@ use tidewater_protocol::losses::ReportLosses;
 use tidewater_protocol::volume::{DiskAt, Epoch, Site};
 
 use crate::inventory::Inventory;
-use crate::keeper::{Maintenance, Place, TaskError};
 use crate::records::names;
+use crate::worker::{Maintenance, Place, TaskError};
 
 /// How many blocks of one volume are restored at once.
 const BLOCKS_AT_ONCE: usize = 8;

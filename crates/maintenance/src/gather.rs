@@ -18,13 +18,13 @@ use tidewater_protocol::fetch::SHORT_SPAN_BYTES;
 use tokio::time::Instant;
 
 use crate::calls::Lane;
-use crate::keeper::{Maintenance, TaskError};
+use crate::worker::{Maintenance, TaskError};
 
 /// How long a reader is held up by a disk that hangs, before its span is read without that. A guess.
-pub const DISK_PATIENCE: Duration = Duration::from_secs(2);
+pub const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The same for a short block, of which another costs little. It is above the longest round trip between regions.
-const SHORT_BLOCK_PATIENCE: Duration = Duration::from_millis(240);
+const SHORT_BLOCK_TIMEOUT: Duration = Duration::from_millis(240);
 
 impl Maintenance {
     /// Reads as few blocks of a span as give all of them, data before parity, and checks the span.
@@ -58,8 +58,8 @@ impl Maintenance {
         let standstill = || async {
             reader_waits.clone().await;
             let is_short = id.block_bytes() <= SHORT_SPAN_BYTES as usize;
-            let patience = if is_short { SHORT_BLOCK_PATIENCE } else { DISK_PATIENCE };
-            progress.wait(Instant::now() + patience, patience, pending::<()>()).await
+            let timeout = if is_short { SHORT_BLOCK_TIMEOUT } else { DISK_TIMEOUT };
+            progress.wait(Instant::now() + timeout, timeout, pending::<()>()).await
         };
         let mut untried = site.holders();
         let mut reads: FuturesUnordered<_> =

@@ -12,7 +12,7 @@ use tidewater_protocol::{GroupId, NodeId};
 use crate::NewDisks;
 
 /// For how long a heartbeat may wait to be sent and answered. Only its arrival matters by then.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The age of a scrub grows all the time, and is news once it has grown by one part in this many.
 const SCRUB_AGE_PARTS: u32 = 100;
@@ -48,7 +48,7 @@ impl Heartbeats {
             let is_in_step = self.acknowledged.lock().remove(&replica) == Some(previous);
             let heartbeat = changes.as_ref().filter(|_| is_in_step).unwrap_or(&self.last);
             let peer = self.client.peers().node(replica, &map.nodes[&replica].address);
-            let (reply, sequence) = (peer.call_within(PATIENCE, heartbeat), heartbeat.sequence);
+            let (reply, sequence) = (peer.call_within(TIMEOUT, heartbeat), heartbeat.sequence);
             let acknowledged = self.acknowledged.clone();
             self.client.env().spawn(async move {
                 if reply.await == Ok(true) {

@@ -7,8 +7,8 @@ use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{NodeId, RegionId, RpcError};
 use tokio::time::sleep;
 
-use crate::keeper::{Maintenance, TaskError};
 use crate::mirror::POLL_PERIOD;
+use crate::worker::{Maintenance, TaskError};
 
 /// How often a span is offered to the disks while they say that its volume has changed.
 const STORE_ATTEMPTS: usize = 4;
@@ -109,13 +109,13 @@ impl Maintenance {
     }
 
     /// The regions to read a span from, the best first. There are none if none seems to have it.
-    /// Disks abroad are waited for as long as `patience` takes.
+    /// Disks abroad are waited for until `give_up` ends.
     pub async fn sources<F: Future<Output = ()>>(
         &self,
         id: SpanId,
         origin: RegionId,
         here: &SpanPresence,
-        patience: impl Fn(NodeId) -> F,
+        give_up: impl Fn(NodeId) -> F,
     ) -> Vec<RegionId> {
         let (needed, mut regions) = (id.geometry.data(), self.other_regions(origin));
         if here.present >= needed {
@@ -126,7 +126,7 @@ impl Maintenance {
             let mut likely = self.heard_holders(id, region);
             if region != origin {
                 // A disk that others hear may be out of the reach of this node alone.
-                let holding = self.holding_until(id, region, &patience).await;
+                let holding = self.holding_until(id, region, &give_up).await;
                 likely = likely.saturating_sub(holding.lacking.len()).max(holding.present);
             }
             if likely >= needed {

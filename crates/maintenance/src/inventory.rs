@@ -7,7 +7,7 @@ use tidewater_protocol::VolumeId;
 use tidewater_protocol::block::{BlockId, ListBlocks, Listing, SpanId};
 use tidewater_protocol::volume::{DiskAt, Geometry};
 
-use crate::keeper::{Maintenance, TaskError};
+use crate::worker::{Maintenance, TaskError};
 
 /// Spans in the order of their ids, each with the disks that hold their block of it.
 pub type Page = BTreeMap<SpanId, Vec<DiskAt>>;
@@ -33,13 +33,13 @@ impl Inventory {
     }
 
     /// The next page, unless the last has been read.
-    pub async fn next(&mut self, keeper: &Maintenance) -> Option<Page> {
+    pub async fn next(&mut self, worker: &Maintenance) -> Option<Page> {
         if !self.more {
             return None;
         }
         let (volume, after) = (self.volume, self.after);
         let list = |&(_, at): &(usize, DiskAt)| {
-            keeper.ask(at.node, ListBlocks { disk: at.disk, volume, after })
+            worker.ask(at.node, ListBlocks { disk: at.disk, volume, after })
         };
         let replies = join_all(self.disks.iter().map(list)).await;
         let mut listings: Vec<(usize, DiskAt, Listing)> = Vec::new();

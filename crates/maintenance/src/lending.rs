@@ -14,14 +14,14 @@ use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::calls::Lane;
-use crate::keeper::{Maintenance, TaskError};
 use crate::kept::{Limits, TtlCache};
+use crate::worker::{Maintenance, TaskError};
 
 /// A copy goes after this long, even if it is in use. Its block may have been erased or mended.
 const KEPT_BLOCKS: Limits = Limits { age: Duration::from_secs(10), bytes: 256 << 20, copies: 4096 };
 
 /// How long a reader waits for a copy before it is sent back to the disk.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Each copy is empty until its first borrower has read it.
 pub struct Lending(Mutex<TtlCache<BlockId, Arc<OnceCell<Block>>>>);
@@ -61,7 +61,7 @@ impl Maintenance {
             self.read_block(at, block, Lane::Urgent).await
         };
         let copy = self.lending.copy_of(block);
-        let copy = timeout(PATIENCE, copy.get_or_try_init(read)).await.ok().and_then(Result::ok);
+        let copy = timeout(TIMEOUT, copy.get_or_try_init(read)).await.ok().and_then(Result::ok);
         Ok(reply(copy.ok_or(BlockServiceError::Missing).and_then(|copy| copy.slice(pages))))
     }
 }

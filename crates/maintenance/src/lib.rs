@@ -1,4 +1,4 @@
-//! Background work on blocks. One keeper runs inside each storage node, and none is in charge.
+//! Background work on blocks. One maintenance worker runs inside each storage node, and none is in charge.
 //!
 //! | Work | Who does it | What makes it resumable |
 //! |---|---|---|
@@ -13,7 +13,7 @@
 //! | hand back or erase the `strays` of a disk | that disk's node | the disks are asked first |
 //! | follow up a region's `losses` | the live node with the best claim | the registry logs them |
 //!
-//! So two keepers that disagree about who is alive only repeat work. No last copy is erased: `reap` erases
+//! So two workers that disagree about who is alive only repeat work. No last copy is erased: `reap` erases
 //! on a logged decision that no file has the block, `strays` when it has seen the span whole without the
 //! block, and nothing else erases.
 
@@ -28,7 +28,6 @@ mod gather;
 mod heartbeats;
 mod holding;
 mod inventory;
-mod keeper;
 mod kept;
 mod lending;
 mod levels;
@@ -52,6 +51,7 @@ mod strays;
 mod tide;
 mod unsaved;
 mod volume_table;
+mod worker;
 
 pub use heartbeats::Heartbeats;
 pub use mirror::{MAP_PERIOD, POLL_PERIOD};

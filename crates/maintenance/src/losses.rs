@@ -18,7 +18,7 @@ use tidewater_protocol::{FileId, GroupId, NodeKind, RegionId, ShardId, Time, Tim
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Lane;
-use crate::keeper::{Maintenance, TaskError};
+use crate::worker::{Maintenance, TaskError};
 
 /// The pause after a pass is this many times as long as the pass, within these bounds and the repair
 /// grace period. Both are guesses, which keep a loss that lasts from taking much of a node.

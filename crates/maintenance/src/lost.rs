@@ -12,7 +12,7 @@ use tidewater_protocol::upkeep::{
 use tidewater_protocol::volume::{ChangedSites, DiskAt, Epoch};
 use tidewater_protocol::{FileId, GroupId, RegionId, RpcError, VolumeId};
 
-use crate::keeper::{Maintenance, TaskError};
+use crate::worker::{Maintenance, TaskError};
 
 /// How many chores one [`LookForLost`] reads, and how many spans of a file are looked for at once. Both are guesses.
 const PAGE: u32 = 64;

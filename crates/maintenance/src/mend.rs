@@ -11,8 +11,8 @@ use tidewater_protocol::{DiskId, RegionId};
 use tokio::time::sleep;
 
 use crate::calls::Lane;
-use crate::keeper::{Maintenance, Place, TaskError};
 use crate::records::names;
+use crate::worker::{Maintenance, Place, TaskError};
 
 /// How often failed mends are reported. It is as often as losses are followed up.
 const REPORT_PERIOD: Duration = Duration::from_secs(1);

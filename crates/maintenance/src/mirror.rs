@@ -1,4 +1,4 @@
-//! The keeper's copy of the registry's volumes, and of who is silent. It may always be behind.
+//! The worker's copy of the registry's volumes, and of who is silent. It may always be behind.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,8 +12,8 @@ use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId, VolumeId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::keeper::{Maintenance, Place, TaskError};
 use crate::volume_table::{Learned, VolumeTable};
+use crate::worker::{Maintenance, Place, TaskError};
 
 /// How often the registry is asked what has changed.
 pub const POLL_PERIOD: Duration = Duration::from_millis(250);

@@ -1,4 +1,4 @@
-//! A whole storage node: the server for its disks, and the keeper beside it.
+//! A whole storage node: the server for its disks, and the maintenance worker beside it.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -17,10 +17,10 @@ use tidewater_protocol::{NodeId, NodeKind, RpcError, User};
 use tidewater_storage::Storage;
 use tokio::time::sleep;
 
-use crate::keeper::{Maintenance, disk_reports};
+use crate::worker::{Maintenance, disk_reports};
 use crate::{levels, relay, slices};
 
-/// How long one of the keeper's calls to the metadata nodes goes on trying. Its loops try again.
+/// How long one of the worker's calls to the metadata nodes goes on trying. Its loops try again.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
@@ -37,13 +37,13 @@ pub enum NewDisks {
 /// A running storage node. Dropping it stops it.
 pub struct StorageNode {
     _server: Server,
-    keeper: Task<TooOld>,
+    worker: Task<TooOld>,
 }
 
 impl StorageNode {
     /// Serves `storage` at `address`, as node `id` of the region called `region`.
     ///
-    /// Blocks are served at once. The keeper starts when one of the `metadata` addresses answers,
+    /// Blocks are served at once. The worker starts when one of the `metadata` addresses answers,
     /// or when a metadata node that has replaced them finds this one.
     pub fn start(
         env: &Env,
@@ -73,8 +73,8 @@ impl StorageNode {
         });
         let told = started.clone();
         router.on_notice(move |_, report| {
-            if let Some(keeper) = told.get() {
-                slices::note_damage(keeper, report);
+            if let Some(worker) = told.get() {
+                slices::note_damage(worker, report);
             }
         });
         router.on(&started, |started, _, call| async move {
@@ -92,18 +92,18 @@ impl StorageNode {
                 .or(Err(RpcError::Behind))
         });
         router.on(&started, async |started, _, tidewater_protocol::upkeep::LastCopied(born_by)| {
-            Ok(started.get().and_then(|keeper| keeper.courier.arrivals.last(born_by)))
+            Ok(started.get().and_then(|worker| worker.courier.arrivals.last(born_by)))
         });
         router.on(&started, |started, _, IsChecked(disk)| async move {
-            Ok(Ok(started.get().is_some_and(|keeper| keeper.progress_of(disk).is_checked())))
+            Ok(Ok(started.get().is_some_and(|worker| worker.progress_of(disk).is_checked())))
         });
         router.on(&started, |started, _, GetVolume { region, id }| async move {
-            Ok(started.get().and_then(|keeper| Some(keeper.mirror.volume(id)?.seen_from(region))))
+            Ok(started.get().and_then(|worker| Some(worker.mirror.volume(id)?.seen_from(region))))
         });
         router.on(&started, |started, _, FindMetadata| async move {
-            let keeper = started.get().ok_or(RpcError::Unreachable)?;
-            let map = keeper.client.map();
-            let placed = map.sets(keeper.region).iter().flatten();
+            let worker = started.get().ok_or(RpcError::Unreachable)?;
+            let map = worker.client.map();
+            let placed = map.sets(worker.region).iter().flatten();
             Ok(placed.map(|node| map.nodes[node].address.clone()).collect())
         });
         let watched = (env.clone(), router.traffic(), storage.clone(), started.clone());
@@ -115,7 +115,7 @@ impl StorageNode {
         let addresses = Arc::new(Mutex::new(metadata));
         let (summoned, known) = (started.clone(), addresses.clone());
         router.on_notice(move |_, Summons(map)| match (summoned.get(), map.nodes.get(&id)) {
-            (Some(keeper), _) => keeper.client.take_map(map),
+            (Some(worker), _) => worker.client.take_map(map),
             (None, Some(own)) => {
                 let nodes = map.nodes_in(own.region, NodeKind::Meta);
                 *known.lock() = nodes.map(|(_, node)| node.address.clone()).collect();
@@ -125,15 +125,15 @@ impl StorageNode {
         let server = serve(env, address, router)?;
 
         let connecting = connect(env.clone(), region.to_owned(), addresses);
-        let keeper = env.spawn_owned(async move {
+        let worker = env.spawn_owned(async move {
             let client = connecting.await;
             let (env, peers, mapped) =
                 (client.env().clone(), client.peers().clone(), client.clone());
             let gossip = tidewater_net::gossip_revocations(env, peers, id, move || mapped.map());
             let _gossip = client.env().spawn_owned(gossip);
             let work = async {
-                let keeper = Maintenance::new(id, client.clone(), storage.clone());
-                started.get_or_init(|| keeper).run(new_disks).await;
+                let worker = Maintenance::new(id, client.clone(), storage.clone());
+                started.get_or_init(|| worker).run(new_disks).await;
                 std::future::pending().await
             };
             tokio::select! {
@@ -142,12 +142,12 @@ impl StorageNode {
                 never = work => never,
             }
         });
-        Ok(StorageNode { _server: server, keeper })
+        Ok(StorageNode { _server: server, worker })
     }
 
     /// Waits until the cluster is at a level that this release does not know. The process must then end.
     pub async fn too_old(&mut self) -> TooOld {
-        (&mut self.keeper).await
+        (&mut self.worker).await
     }
 }
 
@@ -155,17 +155,17 @@ async fn vitals(
     env: &Env,
     traffic: &Traffic,
     storage: &Storage,
-    keeper: Option<&Maintenance>,
+    worker: Option<&Maintenance>,
 ) -> NodeVitals {
-    let disks = disk_reports(storage, keeper).await;
-    let mending = keeper.map(|keeper| *keeper.mending.lock()).unwrap_or_default();
+    let disks = disk_reports(storage, worker).await;
+    let mending = worker.map(|worker| *worker.mending.lock()).unwrap_or_default();
     NodeVitals {
         uptime: traffic.uptime(),
         calls: traffic.tallies(),
         expiries: env.platform().expiries(),
         duties: RoleStats::Storage { disks, damaged_blocks: storage.damaged_blocks(), mending },
         wall_clock: env.wall_time(),
-        clock: keeper.map(|keeper| keeper.client.date()),
+        clock: worker.map(|worker| worker.client.date()),
     }
 }
 
@@ -175,7 +175,9 @@ async fn connect(env: Env, region: String, addresses: Arc<Mutex<Vec<String>>>) -
         let settings = Settings { region, addresses, user: User::ROOT, timeout: CALL_TIMEOUT };
         match Client::connect(env.clone(), settings).await {
             Ok(client) => return client,
-            Err(error) => tracing::warn!(%error, "the keeper is waiting for the metadata nodes"),
+            Err(error) => {
+                tracing::warn!(%error, "the maintenance worker is waiting for the metadata nodes")
+            }
         }
         sleep(RECONNECT_PAUSE).await;
     }

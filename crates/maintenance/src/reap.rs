@@ -20,8 +20,8 @@ use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{DiskId, Time, VolumeId};
 use tokio::time::{Instant, sleep};
 
-use crate::keeper::{Maintenance, TaskError};
 use crate::records::names;
+use crate::worker::{Maintenance, TaskError};
 
 /// How often a node looks for leftovers, and for disks whose sweep is due.
 const TICK: Duration = Duration::from_secs(1);

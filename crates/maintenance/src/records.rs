@@ -8,7 +8,7 @@ use tidewater_protocol::losses::ListRecords;
 use tidewater_protocol::upkeep::Fates;
 use tidewater_protocol::{FileId, Layout, RegionId, ShardId, Time};
 
-use crate::keeper::{Maintenance, TaskError};
+use crate::worker::{Maintenance, TaskError};
 
 /// The most files in one call about their fates.
 const FATES_AT_ONCE: usize = 128;

@@ -12,21 +12,21 @@ use tidewater_protocol::relay::{MAX_RELAYED_BYTES, RelayCopies, RelayRead, Relay
 use tidewater_protocol::volume::{DiskAt, Geometry};
 use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId};
 
-use crate::keeper::Maintenance;
+use crate::worker::Maintenance;
 
 fn is_storage_in(map: &ClusterMap, region: RegionId, node: NodeId) -> bool {
     map.nodes.get(&node).is_some_and(|it| (it.region, it.kind) == (region, NodeKind::Storage))
 }
 
 /// Answers [`RelayCopies`].
-pub async fn write(keeper: &Arc<Maintenance>, context: Context, call: RelayCopies) -> Relayed {
-    let (RelayCopies { disks, epoch, span, sums, proof }, map) = (&call, &keeper.client.map());
+pub async fn write(worker: &Arc<Maintenance>, context: Context, call: RelayCopies) -> Relayed {
+    let (RelayCopies { disks, epoch, span, sums, proof }, map) = (&call, &worker.client.map());
     let is_valid = span.is_valid()
         && span.geometry == Geometry::Copies
         && context.payload.len() <= MAX_RELAYED_BYTES
         && sums.len() <= PAGE_BYTES
         && (proof.cross_checksum.hashes.len(), proof.cross_checksum.fingerprints.len()) == (1, 0)
-        && disks.iter().all(|at| is_storage_in(map, keeper.region, at.node));
+        && disks.iter().all(|at| is_storage_in(map, worker.region, at.node));
     if !is_valid {
         return Relayed::Failed;
     }
@@ -36,10 +36,10 @@ pub async fn write(keeper: &Arc<Maintenance>, context: Context, call: RelayCopie
         let (block, proof) = (span.block(index), Some(proof.clone()));
         let sums = rebind_sums(sums, 0, span.block(0), block);
         let call = WriteBlock { disk, epoch: *epoch, block, sums, proof };
-        let is_stored = if node == keeper.node {
-            keeper.storage.clone().write(context.clone(), call).await == Ok(Ok(()))
+        let is_stored = if node == worker.node {
+            worker.storage.clone().write(context.clone(), call).await == Ok(Ok(()))
         } else {
-            let (io, payload) = (&keeper.urgent, context.payload.clone());
+            let (io, payload) = (&worker.urgent, context.payload.clone());
             tokio::select! {
                 biased;
                 answer = io.call_node(map, node, &call, payload) => answer.is_ok(),
@@ -53,16 +53,16 @@ pub async fn write(keeper: &Arc<Maintenance>, context: Context, call: RelayCopie
 
 /// Answers [`RelayRead`].
 pub async fn read(
-    keeper: &Maintenance,
+    worker: &Maintenance,
     RelayRead(node, call): RelayRead,
 ) -> (Result<Bytes, BlockServiceError>, Bytes) {
-    let map = keeper.client.map();
+    let map = worker.client.map();
     // A range may begin and end within a page.
     let is_short = call.pages.len() <= MAX_RELAYED_BYTES / PAGE_BYTES + 1;
-    if !is_short || !is_storage_in(&map, keeper.region, node) {
+    if !is_short || !is_storage_in(&map, worker.region, node) {
         return (Err(BlockServiceError::OutOfReach), Bytes::new());
     }
-    match keeper.urgent.call_node(&map, node, &TryReadBlock(call), Bytes::new()).await {
+    match worker.urgent.call_node(&map, node, &TryReadBlock(call), Bytes::new()).await {
         Ok((sums, data)) => (Ok(sums), data),
         Err(BlockError::Refused(refusal)) => (Err(refusal), Bytes::new()),
         Err(BlockError::Failed(_)) => (Err(BlockServiceError::OutOfReach), Bytes::new()),

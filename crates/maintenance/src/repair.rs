@@ -19,9 +19,9 @@ use tidewater_protocol::{DiskId, GroupId};
 use tokio::time::{Instant, sleep};
 
 use crate::inventory::Inventory;
-use crate::keeper::{Maintenance, Place, TaskError};
 use crate::mirror::POLL_PERIOD;
 use crate::rollback::{Occasion, Standing};
+use crate::worker::{Maintenance, Place, TaskError};
 
 /// How many volumes a node works on at once, or one for each disk if that is more. Moves that can wait
 /// leave half of that free.
@@ -114,14 +114,15 @@ impl Maintenance {
         let job = |(place, volume): (Place, Arc<Volume>)| {
             let site = volume.sites.get(&self.region)?;
             let occasion = *disks.get(&place.disk)?;
-            let Some(heir) = site.successor(place.index).filter(|next| next.at.disk == place.disk)
+            let Some(successor) =
+                site.successor(place.index).filter(|next| next.at.disk == place.disk)
             else {
                 return Some((Job::Check(place, occasion), Need::Check));
             };
             let margin = self.margin(volume.geometry, site);
             Some((
-                Job::Succeed(place, heir.since),
-                if heir.rebuilds { Need::Repair(margin) } else { Need::Move },
+                Job::Succeed(place, successor.since),
+                if successor.rebuilds { Need::Repair(margin) } else { Need::Move },
             ))
         };
         self.mirror.places().into_iter().filter_map(job).collect()
@@ -194,7 +195,7 @@ impl Maintenance {
     async fn succeed(&self, place: Place) -> Result<(), TaskError> {
         let _lock = self.lock_volume(place.volume).await;
         let (geometry, site) = self.mirror.site(place.volume, self.region)?;
-        let heir = *site.successor(place.index).ok_or(TaskError::NoSite)?;
+        let successor = *site.successor(place.index).ok_or(TaskError::NoSite)?;
         let rollbacks = self.rollbacks_among(&site.disks).await;
         let mut inventory = self.enforce(place, geometry, &site).await;
         let witnesses = |inventory: &Inventory| {
@@ -206,7 +207,7 @@ impl Maintenance {
         let mut losses = self.fill(place, &site, &mut inventory).await?.losses;
 
         let may_have_lost =
-            heir.rebuilds || rollbacks.values().any(|&is_rolled_back| is_rolled_back);
+            successor.rebuilds || rollbacks.values().any(|&is_rolled_back| is_rolled_back);
         if lacks_witnesses(geometry, &site, &inventory, &rollbacks)? && may_have_lost {
             losses.suspect.insert(place.volume);
         }
@@ -219,7 +220,7 @@ impl Maintenance {
                 || !self.client.map().nodes.contains_key(&at.node)
         };
         let has_heard_enough = (losses.is_empty() || site.disks.iter().all(is_heard_or_away))
-            && (heir.rebuilds || inventory.has_heard(site.disks[place.index]));
+            && (successor.rebuilds || inventory.has_heard(site.disks[place.index]));
         if !has_heard_enough {
             return Err(TaskError::TooFewDisks);
         }

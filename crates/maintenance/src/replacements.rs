@@ -16,7 +16,7 @@ use tidewater_protocol::upkeep::{HeldFile, ListHeld};
 use tidewater_protocol::{FileId, GroupId, Layout, ShardId};
 use tokio::time::sleep;
 
-use crate::keeper::{Maintenance, TaskError};
+use crate::worker::{Maintenance, TaskError};
 
 /// About as long as it takes for a copy to be logged, and for the version that it releases to be erased.
 const PERIOD: Duration = Duration::from_secs(4);

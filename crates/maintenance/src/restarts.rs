@@ -21,7 +21,7 @@ use tidewater_protocol::losses::{ReportLosses, Suspicion};
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{DiskId, Time, VolumeId};
 
-use crate::keeper::{Maintenance, TaskError};
+use crate::worker::{Maintenance, TaskError};
 
 impl Maintenance {
     /// How old a file can be when its writer stores a block.

@@ -16,7 +16,7 @@ use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{DiskId, GroupId};
 use tokio::time::{Instant, sleep};
 
-use crate::keeper::{Maintenance, TaskError};
+use crate::worker::{Maintenance, TaskError};
 
 /// How often disks that nobody writes are compared. A virtual machine may be rolled back while it runs.
 /// The registry counts its volumes as degraded at once, so this guess only delays their repair.
@@ -24,7 +24,7 @@ const IDLE_PERIOD: Duration = Duration::from_secs(5);
 
 /// How long a node that has started waits for the replicas of a region, which may be cut off. It is
 /// enough to connect to another continent and ask.
-const REPLICA_PATIENCE: Duration = Duration::from_millis(1500);
+const REPLICA_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// What became of comparing a disk's generation with the registry's.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -81,7 +81,7 @@ impl Maintenance {
         // The nearest replica may have been restarted with this node, and have forgotten what it heard.
         if disks.iter().any(|&disk| self.progress_of(disk).standing == Standing::Unknown) {
             let replicas = map.region_ids().flat_map(|id| map.replicas(GroupId::Registry, id));
-            let ask = async |&node| self.peer(node)?.call_within(REPLICA_PATIENCE, &call).await;
+            let ask = async |&node| self.peer(node)?.call_within(REPLICA_TIMEOUT, &call).await;
             for reply in join_all(replicas.map(ask)).await.into_iter().flatten() {
                 for (disk, theirs) in reply.disks {
                     let ours = enrolled.entry(disk).or_insert(theirs);
@@ -95,11 +95,11 @@ impl Maintenance {
     }
 
     fn start_advancing(self: &Arc<Self>, disk: DiskId, highest: Option<Generation>) {
-        let keeper = self.clone();
+        let worker = self.clone();
         self.client.env().spawn(async move {
-            let advancing = keeper.advancing.lock().entry(disk).or_default().clone();
+            let advancing = worker.advancing.lock().entry(disk).or_default().clone();
             let Ok(_alone) = advancing.try_lock() else { return };
-            if let Err(setback) = keeper.advance(disk, highest).await {
+            if let Err(setback) = worker.advance(disk, highest).await {
                 tracing::debug!(%disk, %setback, "a generation was not advanced");
             }
         });

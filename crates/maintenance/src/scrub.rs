@@ -15,7 +15,7 @@ use tidewater_protocol::fetch::claim;
 use tidewater_protocol::{DiskId, Time, VolumeId};
 use tokio::time::sleep;
 
-use crate::keeper::{Maintenance, Place, TaskError};
+use crate::worker::{Maintenance, Place, TaskError};
 
 /// How often the scrub looks for places whose time has come.
 const TICK: Duration = Duration::from_secs(1);

@@ -16,8 +16,8 @@ use tidewater_protocol::slice::{
 };
 use tidewater_protocol::{FileId, RpcError};
 
-use crate::keeper::Maintenance;
 use crate::kept::{Limits, TtlCache};
+use crate::worker::Maintenance;
 
 /// What a key opens never changes, so these only bound the memory. They are guesses.
 const KEPT_SLICES: Limits =
@@ -66,30 +66,30 @@ impl SliceCache {
 
 /// Answers [`ReadSlice`].
 pub async fn read(
-    keeper: &Arc<Maintenance>,
+    worker: &Arc<Maintenance>,
     context: Context,
     ReadSlice { key, block: alias, pages, source }: ReadSlice,
 ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
-    let Some(block) = keeper.slices.resolve(&keeper.client, key, alias).await? else {
+    let Some(block) = worker.slices.resolve(&worker.client, key, alias).await? else {
         return Ok((Err(BlockServiceError::Missing), Bytes::new()));
     };
-    let (storage, first_page) = (keeper.storage.clone(), pages.start);
+    let (storage, first_page) = (worker.storage.clone(), pages.start);
     let (sums, data) = match source {
         PageSource::Disk(disk) => storage.read(context, ReadBlock { disk, block, pages }).await?,
         PageSource::DiskUnlessCrowded(disk) => {
             storage.try_read(context, TryReadBlock(ReadBlock { disk, block, pages })).await?
         }
-        PageSource::Memory => keeper.lend_block(BorrowBlock { block, pages }).await?,
+        PageSource::Memory => worker.lend_block(BorrowBlock { block, pages }).await?,
         PageSource::Region(origin) => {
-            keeper.fetch_block(FetchBlock { origin, block, pages }).await?
+            worker.fetch_block(FetchBlock { origin, block, pages }).await?
         }
     };
     Ok((sums.map(|sums| rebind_sums(&sums, first_page, block, alias)), data))
 }
 
 /// Takes a [`ReportSliceDamage`]. Its sender has just tried to read the block here, so the key is known.
-pub fn note_damage(keeper: &Maintenance, ReportSliceDamage(key, report): ReportSliceDamage) {
-    if let Some(block) = keeper.slices.get(key).and_then(|slice| slice.resolve(report.block)) {
-        keeper.storage.take_report(ReportDamage { block, ..report });
+pub fn note_damage(worker: &Maintenance, ReportSliceDamage(key, report): ReportSliceDamage) {
+    if let Some(block) = worker.slices.get(key).and_then(|slice| slice.resolve(report.block)) {
+        worker.storage.take_report(ReportDamage { block, ..report });
     }
 }

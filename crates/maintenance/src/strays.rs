@@ -20,8 +20,8 @@ use tidewater_protocol::{DiskId, GroupId, NodeId, VolumeId};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Lane;
-use crate::keeper::{Maintenance, TaskError};
 use crate::records::names;
+use crate::worker::{Maintenance, TaskError};
 
 /// How often a disk looks for volumes whose sites have changed.
 const TICK: Duration = Duration::from_secs(1);

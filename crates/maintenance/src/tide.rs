@@ -9,7 +9,7 @@ use tidewater_protocol::node::Hello;
 use tidewater_protocol::witness::Testimony;
 use tokio::time::sleep;
 
-use crate::keeper::Maintenance;
+use crate::worker::Maintenance;
 
 /// How often the mark is stored, however many writes there are. A guess: it takes a seek from one disk, and
 /// a rollback of whole machines by less than this can go unnoticed.
@@ -55,11 +55,11 @@ impl Maintenance {
     }
 
     /// A mark that covers every write that the region has answered. A node that has rebooted has none.
-    async fn mark_of_majority(&self, patience: Duration) -> Option<Time> {
+    async fn mark_of_majority(&self, timeout: Duration) -> Option<Time> {
         let map = self.client.map();
         let (set, hello) = (map.sets(self.region).first()?, Hello { map_version: map.version });
         let peers = set.iter().filter_map(|&node| self.peer(node).ok());
-        let welcomes = join_all(peers.map(|peer| peer.call_within(patience, &hello))).await;
+        let welcomes = join_all(peers.map(|peer| peer.call_within(timeout, &hello))).await;
         // One that has a newer map may have been replaced, and hear of the mark no more.
         let current = welcomes.into_iter().flatten().filter(|it| it.map.is_none());
         let marks: Vec<_> = current.map(|it| it.mark).filter(|&mark| mark > Time::ZERO).collect();

@@ -8,7 +8,7 @@ use tidewater_protocol::FileId;
 use tidewater_protocol::upkeep::FindFenced;
 use tokio::time::{Instant, sleep};
 
-use crate::keeper::{Maintenance, TaskError};
+use crate::worker::{Maintenance, TaskError};
 
 /// A writer has this long to save its file before that is asked about. A guess.
 const PERIOD: Duration = Duration::from_secs(2);

@@ -20,8 +20,8 @@ pub struct VolumeTable {
     encoded: BTreeMap<VolumeId, Box<[u8]>>,
     /// The volumes that involve a disk of this node.
     own: BTreeMap<VolumeId, Arc<Volume>>,
-    /// The last [`Changes::leap`], and the volumes that have not been read again since it rose.
-    leap: u64,
+    /// The last [`Changes::term_jump`], and the volumes that have not been read again since it rose.
+    term_jump: u64,
     unread: BTreeSet<VolumeId>,
     /// How many volumes were then found to have lost a change.
     setbacks: u64,
@@ -41,8 +41,9 @@ pub enum Learned {
 impl VolumeTable {
     /// An empty table, for the storage node `node`.
     pub fn new(node: NodeId) -> VolumeTable {
-        let (version, is_exact_from, encoded, own, leap, unread, setbacks) = Default::default();
-        VolumeTable { node, version, is_exact_from, encoded, own, leap, unread, setbacks }
+        let (version, is_exact_from, encoded, own, term_jump, unread, setbacks) =
+            Default::default();
+        VolumeTable { node, version, is_exact_from, encoded, own, term_jump, unread, setbacks }
     }
 
     /// The version of the last change that has been read.
@@ -75,11 +76,13 @@ impl VolumeTable {
 
     /// Takes in the reply to [`VolumeTable::next_call`].
     pub fn learn(&mut self, changes: &Changes) -> Learned {
-        if changes.leap < self.leap {
+        if changes.term_jump < self.term_jump {
             return Learned::Nothing;
         }
-        let has_leapt = changes.leap > std::mem::replace(&mut self.leap, changes.leap);
-        if has_leapt && self.version > 0 || changes.edits.iter().any(|it| self.edit(it).is_none()) {
+        let has_jumped =
+            changes.term_jump > std::mem::replace(&mut self.term_jump, changes.term_jump);
+        if has_jumped && self.version > 0 || changes.edits.iter().any(|it| self.edit(it).is_none())
+        {
             (self.version, self.is_exact_from) = (0, 0);
             self.unread = self.encoded.keys().copied().collect();
             return Learned::Some;
@@ -153,8 +156,8 @@ mod tests {
     }
 
     fn reply(version: u64, latest: u64) -> Changes {
-        let (volumes, edits, leap, silent) = Default::default();
-        Changes { volumes, edits, version, latest, leap, silent }
+        let (volumes, edits, term_jump, silent) = Default::default();
+        Changes { volumes, edits, version, latest, term_jump, silent }
     }
 
     fn volume(site: Site) -> Arc<Volume> {

@@ -225,10 +225,10 @@ impl Node {
                 return Ok(Timed { time: answer.time, value: Err(FsError::AccessDenied) });
             }
         }
-        if let Ok(Whereabouts::Ended(found, until, heirs)) = &mut answer.value
+        if let Ok(Whereabouts::Ended(found, until, successors)) = &mut answer.value
             && matches!(&found.entry, Entry::File(file) if file.link.is_some())
         {
-            *heirs = Box::pin(self.surviving_names(user, &query, *until, answer.time)).await?;
+            *successors = Box::pin(self.surviving_names(user, &query, *until, answer.time)).await?;
         }
         Ok(answer)
     }
@@ -429,7 +429,7 @@ impl Node {
         }
         // The time is chosen once, or intents that keep coming would always be in its way.
         let mut time = call.time;
-        self.read_until(shard, self.patience(shard, When::At(call.time)), |it, state, now| {
+        self.read_until(shard, self.read_timeout(shard, When::At(call.time)), |it, state, now| {
             if call.may_be_earlier {
                 time = time.min(now);
             }
@@ -444,7 +444,7 @@ impl Node {
     /// Whether `path` held until `time`, which the shard at its end has reached here.
     async fn path_held(&self, path: &Resolved, time: Time) -> Result<bool, RpcError> {
         let shard = self.shards.of(path.id);
-        let patience = self.patience(shard, When::At(time));
-        self.read_until(shard, patience, |it, _, _| Ok(it.path_held(path, time))).await
+        let timeout = self.read_timeout(shard, When::At(time));
+        self.read_until(shard, timeout, |it, _, _| Ok(it.path_held(path, time))).await
     }
 }

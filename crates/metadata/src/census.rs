@@ -21,7 +21,7 @@ use crate::node::Node;
 const SUMMONS_PERIOD: Duration = Duration::from_secs(2);
 
 /// How long a drain waits to hear how full the disks are. It is less than a client waits before it asks again.
-const HEARTBEAT_PATIENCE: Duration = Heartbeat::PERIOD.saturating_mul(2);
+const HEARTBEAT_TIMEOUT: Duration = Heartbeat::PERIOD.saturating_mul(2);
 
 /// Writers ask for open volumes every 30 s, so after this long there are none.
 const WRITERS_LINGER: Duration = Duration::from_secs(120);
@@ -88,8 +88,8 @@ impl Census {
             let is_due = |id| map.nodes.contains_key(id) && !disks.silent_nodes().contains(id);
             at.iter().any(|(id, &at)| at < asked && is_due(id))
         };
-        while is_any_due() && asked.elapsed() < HEARTBEAT_PATIENCE {
-            sleep(HEARTBEAT_PATIENCE / 20).await;
+        while is_any_due() && asked.elapsed() < HEARTBEAT_TIMEOUT {
+            sleep(HEARTBEAT_TIMEOUT / 20).await;
         }
     }
 }

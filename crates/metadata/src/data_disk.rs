@@ -13,7 +13,7 @@ use crate::node::Node;
 
 /// Both are guesses. A disk that is only busy must not be reported.
 const LOOK_PERIOD: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A restart begins the scrub again, so a long period must not slow it beyond this. Guesses.
 const MIN_SCRUB_PAUSE: Duration = Duration::from_millis(250);
@@ -49,7 +49,7 @@ impl Node {
     pub fn data_disk(&self) -> DataDisk {
         let Some((at, found)) = self.last_look.lock().clone() else { return DataDisk::default() };
         DataDisk {
-            is_stalled: at.elapsed() > PATIENCE,
+            is_stalled: at.elapsed() > TIMEOUT,
             is_nearly_full: found.is_nearly_full || self.reserve.is_own_disk_short(),
             refuses_growth: self.reserve.refuses_growth(),
             ..found

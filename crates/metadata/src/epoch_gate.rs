@@ -7,7 +7,7 @@
 //! led to it. So a voter's calls carry its clock, as their payload, and so do the replies.
 //!
 //! A client must not go by what it learnt from writes that have since been lost. So the replies to its reads and writes
-//! carry the node's [leap](tidewater_protocol::node::Welcome::leap), as datagrams do.
+//! carry the node's [term jump](tidewater_protocol::node::Welcome::term_jump), as datagrams do.
 
 use std::sync::Arc;
 
@@ -25,7 +25,7 @@ pub struct EpochGate {
     node: Arc<Node>,
     epoch: PrimaryEpoch,
     clock: Stamp,
-    leap: Stamp,
+    term_jump: Stamp,
 }
 
 impl EpochGate {
@@ -38,9 +38,9 @@ impl EpochGate {
             node: node.clone(),
             epoch: node.map().epoch,
             clock: of_node(|node| stamp(node.host.clock())),
-            leap: of_node(|node| match node.leap() {
+            term_jump: of_node(|node| match node.term_jump() {
                 0 => Bytes::new(),
-                leap => Bytes::copy_from_slice(&leap.to_le_bytes()),
+                term_jump => Bytes::copy_from_slice(&term_jump.to_le_bytes()),
             }),
         }
     }
@@ -78,7 +78,7 @@ impl Gate for EpochGate {
             return Ok(Some(self.clock.clone()));
         }
         let is_a_clients = method == Mutate || (method.may_go_by_datagram() && method != Ask);
-        Ok(is_a_clients.then(|| self.leap.clone()))
+        Ok(is_a_clients.then(|| self.term_jump.clone()))
     }
 }
 

@@ -14,7 +14,7 @@ use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{HashMap, RpcError};
 use tokio::time::Instant;
 
-/// On top of the round trip to the primary. Writes get cheaper in large batches, so it is as long as their clients' patience
+/// On top of the round trip to the primary. Writes get cheaper in large batches, so it is as long as their clients' timeout
 /// allows. See journal/floods.md.
 const PERIOD: Duration = Duration::from_millis(600);
 

@@ -2,7 +2,7 @@
 //!
 //! Otherwise `chmod` would close nothing until the retention period had passed. So once a read of an earlier time has
 //! its answer, the node checks the way to the directory as it is now, and follows a file to its
-//! [heirs](crate::heirs). What has been removed and has none is judged as it last was, under what is left of its ancestors.
+//! [successors](crate::successors). What has been removed and has none is judged as it last was, under what is left of its ancestors.
 //!
 //! "Now" is what a read of the present would see in this region, so a cut stops none of this. As in
 //! [`ancestry`](crate::ancestry), only a credential that is bound to one user is checked.
@@ -10,11 +10,11 @@
 use std::collections::BTreeSet;
 
 use tidewater_namespace::shard::Query;
-use tidewater_protocol::heirs::{Heir, Original};
 use tidewater_protocol::read::{
     Answer, Found, List, ListRemoved, Listed, Locate, Lookup, Page, StatDir, When, Whereabouts,
 };
 use tidewater_protocol::receipts::FindReceipt;
+use tidewater_protocol::successors::{FileSuccessor, Original};
 use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::write::{Condition, Mutate, Op, Removed};
 use tidewater_protocol::{
@@ -22,8 +22,8 @@ use tidewater_protocol::{
     User, Xattrs, is_closed_to,
 };
 
-use crate::heirs::{DirState, FileEnd, FileEnds};
 use crate::node::Node;
+use crate::successors::{DirState, FileEnd, FileEnds};
 
 /// What a kind of read can give away of the past.
 pub trait PastRead: Query {
@@ -46,7 +46,7 @@ pub trait PastRead: Query {
     }
 
     /// Takes out what opens any other file.
-    fn veil_others(_value: &mut Self::Value) {}
+    fn redact_others(_value: &mut Self::Value) {}
 
     /// The directory's own extended attributes, if its `value` has them.
     fn xattrs(_value: &mut Self::Value) -> Option<&mut Xattrs> {
@@ -83,10 +83,10 @@ impl PastRead for Locate {
 
 /// A file is opened by a lookup, so nobody needs its id from a listing.
 impl PastRead for List {
-    fn veil_others(page: &mut Page) {
+    fn redact_others(page: &mut Page) {
         for (_, listed) in page.entries.iter_mut() {
             if let Listed::File(file) = listed {
-                file.id = file.id.veiled();
+                file.id = file.id.redacted();
             }
         }
     }
@@ -121,7 +121,7 @@ impl Node {
         }
         match (self.require_still_open(user, dir, Q::NEEDS, time).await?, &mut answer.value) {
             (Ok(()), Ok(value)) => {
-                Q::veil_others(value);
+                Q::redact_others(value);
                 if let Some(xattrs) = Q::xattrs(value).filter(|it| **it != Xattrs::default())
                     && self.require_still_open(user, dir, Access::READ, time).await?.is_err()
                 {
@@ -139,8 +139,8 @@ impl Node {
         Ok(())
     }
 
-    /// Veils a version of a file in `dir` that was there at some time, if the file or the way to it has been closed to `user` since.
-    pub async fn veil_since(
+    /// Redacts a version of a file in `dir` that was there at some time, if the file or the way to it has been closed to `user` since.
+    pub async fn redact_since(
         &self,
         user: &User,
         dir: DirId,
@@ -149,7 +149,7 @@ impl Node {
         if self.is_shut_out(user, dir, time).await?
             || self.has_lost_reading(user, (dir, name), found, time).await?
         {
-            found.veil_anyway(user);
+            found.redact_anyway(user);
         }
         Ok(())
     }
@@ -164,7 +164,7 @@ impl Node {
             from.dir = from.dir.nonexistent_twin();
             request.conditions.retain(|it| !matches!(it, Condition::LastRemoved(_)));
         }
-        // An heir decides who reads the past. So anybody's copy is saved, but only the owner's is an heir.
+        // A successor decides who reads the past. So anybody's copy is saved, but only the owner's is a successor.
         if let Some(original) = request.copy_of.as_deref_mut()
             && !(self.has_way_to(user, original, seen).await?
                 && self
@@ -237,7 +237,9 @@ impl Node {
                 continue;
             }
             match self.chain_at(dir, time).await? {
-                _ if checked.len() > MAX_DEPTH + Heir::MAX_FOLLOWED => return verdict(false),
+                _ if checked.len() > MAX_DEPTH + FileSuccessor::MAX_FOLLOWED => {
+                    return verdict(false);
+                }
                 Ok(chain) if chain.allows(user, wanted) => continue,
                 Ok(_) => return verdict(false),
                 Err(FsError::NotFound) => {}

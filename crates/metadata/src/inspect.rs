@@ -10,7 +10,7 @@ use tidewater_protocol::{FileId, GroupId, RpcError, Time};
 
 use crate::machine::{Group, TheCoordinator};
 use crate::node::Node;
-use crate::reads::PATIENCE;
+use crate::reads::TIMEOUT;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::inspect).on(node, find_unheld);
@@ -25,7 +25,7 @@ async fn find_unheld(
         return Err(RpcError::Malformed("too many files".into()));
     }
     node.bring_to(shard, seen).await?;
-    node.read_until(shard, PATIENCE, |it, state, now| {
+    node.read_until(shard, TIMEOUT, |it, state, now| {
         let mut unheld = Vec::new();
         for &id in ids.iter().filter(|_| now >= seen) {
             unheld.extend((!it.files().is_held(state, id)?).then_some(id));
@@ -64,7 +64,7 @@ impl Node {
         fill: impl Fn(&G::Machine, &dyn State, &mut Inspection) -> Result<Option<Time>, KvError>,
     ) -> Result<Rows, RpcError> {
         self.bring_to(group, seen).await?;
-        self.read_until(group, PATIENCE, |machine, state, now| {
+        self.read_until(group, TIMEOUT, |machine, state, now| {
             let mut page = Inspection::new(from.clone());
             let filled = (now >= seen).then(|| fill(machine, state, &mut page));
             Ok(filled.transpose()?.map(|oldest_intent| page.finish(now, oldest_intent)))

@@ -33,7 +33,7 @@ const LOOKS_AT_ONCE: usize = 16;
 
 /// How long the other disks get, once enough have their blocks to read the span. A paused storage node may
 /// cost a call 250 ms.
-const STRAGGLER_PATIENCE: Duration = Duration::from_millis(180);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(180);
 
 /// How many found spans are remembered. It is those of a few of the longest files, or some megabytes.
 const MAX_REMEMBERED: usize = 4 * MAX_SPANS;
@@ -133,7 +133,7 @@ impl Node {
     }
 
     /// Whether the span can be read, and no disk says that it lacks its block, unless its place has a
-    /// successor. A disk that has kept this waiting is added to the `slow` ones, which get no patience.
+    /// successor. A disk that has kept this waiting is added to the `slow` ones, which are not waited for.
     async fn is_stored(&self, span: SpanId, site: &Site, slow: &Mutex<BTreeSet<DiskAt>>) -> bool {
         let ask = |(index, at): (usize, DiskAt)| async move {
             let call = ConfirmBlock { disk: at.disk, epoch: Epoch::ANY, block: span.block(index) };
@@ -159,7 +159,7 @@ impl Node {
             }
             unheard.remove(&at);
             if found.len() >= span.geometry.data() {
-                deadline.get_or_insert(Instant::now() + STRAGGLER_PATIENCE);
+                deadline.get_or_insert(Instant::now() + STRAGGLER_TIMEOUT);
             }
         }
         slow.lock().extend(unheard);

@@ -37,12 +37,10 @@ mod erased;
 mod fetcher;
 mod founding;
 mod gate;
-mod heirs;
 mod hindsight;
 mod holds;
 mod inspect;
 mod layouts;
-mod leaps;
 mod levels;
 mod links;
 mod machine;
@@ -75,6 +73,8 @@ mod status;
 mod steps;
 mod stored_map;
 mod succession;
+mod successors;
+mod term_jumps;
 mod tide;
 mod transactions;
 mod transition;
@@ -169,7 +169,7 @@ impl MetadataServer {
             reads::routes,
             paths::routes,
             ancestry::routes,
-            heirs::routes,
+            successors::routes,
             present::routes,
             inspect::routes,
             primary::routes,
@@ -220,7 +220,7 @@ impl MetadataServer {
         if node.is_primary() {
             seals::routes(&node, &mut router);
             succession::routes(&node, &mut router);
-            leaps::routes(&node, &mut router);
+            term_jumps::routes(&node, &mut router);
             reconcile::routes(&node, &mut router);
             tasks.push(env.spawn_owned(reserve::keep(node.clone(), store.clone())));
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
@@ -230,11 +230,11 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(vouch::KnownCommits::ask(node.clone(), stored_map)));
             tasks.push(env.spawn_owned(witnessing::run(node.clone())));
             tasks.push(env.spawn_owned(vouch::inform_storage_nodes(node.clone())));
-            tasks.push(env.spawn_owned(node.clone().follow_leaps(store)));
+            tasks.push(env.spawn_owned(node.clone().follow_term_jumps(store)));
             tasks.push(env.spawn_owned(node.clone().seal()));
             tasks.push(env.spawn_owned(node.clone().ask_for_seals()));
             tasks.push(env.spawn_owned(node.clone().coordinate()));
-            tasks.push(env.spawn_owned(node.clone().report_leaps()));
+            tasks.push(env.spawn_owned(node.clone().report_term_jumps()));
             tasks.push(env.spawn_owned(node.clone().ask_for_passes()));
             tasks.push(env.spawn_owned(node.clone().run_passes()));
             tasks.push(env.spawn_owned(node.clone().count_uptime()));

@@ -36,7 +36,7 @@ async fn count(
         }
     };
     let at = if matches!(when, When::At(_)) { seen.max(time - MAX_LAG) } else { Time::MAX };
-    let counted = node.read_until(home, node.patience(home, when), |shard, state, now| {
+    let counted = node.read_until(home, node.read_timeout(home, when), |shard, state, now| {
         let is_settled =
             now >= time && shard.intent_on_links(link).is_none_or(|since| since > time);
         let count = is_settled.then(|| shard.count_links(state, link, at)).transpose()?.flatten();

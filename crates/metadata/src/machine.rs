@@ -85,9 +85,9 @@ impl tidewater_consensus::Machine for Machine {
         }
     }
 
-    fn handle_leap(&mut self, state: &mut dyn State, time: Time) {
+    fn handle_term_jump(&mut self, state: &mut dyn State, time: Time) {
         if let Kind::Shard(it) = &mut self.kind {
-            it.handle_leap(state, time);
+            it.handle_term_jump(state, time);
         }
     }
 

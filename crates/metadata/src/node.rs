@@ -20,7 +20,7 @@ use crate::busiest::CallerCounts;
 use crate::census::Census;
 use crate::dates::Dates;
 use crate::detached::DetachedSteps;
-use crate::divergence::FollowedLeaps;
+use crate::divergence::FollowedTermJumps;
 use crate::fetcher::{Admission, Fetcher};
 use crate::gate::WriteGate;
 use crate::holds::Holds;
@@ -82,7 +82,7 @@ pub struct Node {
     pub drains: tokio::sync::Mutex<u64>,
     pub known_commits: KnownCommits,
     pub witnessing: crate::witnessing::Witnessing,
-    pub followed_leaps: FollowedLeaps,
+    pub followed_term_jumps: FollowedTermJumps,
     /// Changes when a shard asks this node to reconcile the records.
     pub wants_pass: watch::Sender<()>,
     pub requests: Requests,
@@ -125,7 +125,7 @@ impl Node {
         let shown = transition.shown_as_primary(own.region);
         let host_config = map::host_config(config, &map, &transition);
         let (peers, tide) = (Peers::new(env.clone()), Tide::load(&StoredMark::new(&disks), shown)?);
-        let followed_leaps = FollowedLeaps::load(&*disks.store)?;
+        let followed_term_jumps = FollowedTermJumps::load(&*disks.store)?;
         let (founding, fault) = (config.map.clone(), watch::Sender::new(None));
         let of_groups = levels.clone();
         let load =
@@ -160,7 +160,7 @@ impl Node {
             drains: Default::default(),
             known_commits: KnownCommits::default(),
             witnessing: Default::default(),
-            followed_leaps,
+            followed_term_jumps,
             wants_pass: watch::Sender::default(),
             requests: Requests::default(),
             transition,
@@ -278,10 +278,10 @@ impl Node {
     pub async fn read_until<G: Group, R>(
         &self,
         group: G,
-        patience: Duration,
+        time_limit: Duration,
         mut read: impl FnMut(&G::Machine, &dyn State, Time) -> Result<Option<R>, KvError>,
     ) -> Result<R, RpcError> {
-        within(patience, RpcError::Behind, async {
+        within(time_limit, RpcError::Behind, async {
             loop {
                 match self.read(group, |it, state, now| Ok((read(it, state, now)?, now)))? {
                     (Some(answer), _) => return Ok(answer),
@@ -358,11 +358,11 @@ pub fn permit(is_permitted: bool) -> Result<(), RpcError> {
     if is_permitted { Ok(()) } else { Err(RpcError::Forbidden) }
 }
 
-/// Runs `work`, but fails with `otherwise` once `patience` has run out.
+/// Runs `work`, but fails with `otherwise` once `time_limit` has run out.
 pub async fn within<T>(
-    patience: Duration,
+    time_limit: Duration,
     otherwise: RpcError,
     work: impl Future<Output = Result<T, RpcError>>,
 ) -> Result<T, RpcError> {
-    timeout(patience, work).await.unwrap_or(Err(otherwise))
+    timeout(time_limit, work).await.unwrap_or(Err(otherwise))
 }

@@ -31,7 +31,7 @@ const REST_PER_WORK: u32 = 3;
 /// A page that has waited for an election says nothing about load.
 const MAX_REST: Duration = Duration::from_secs(2);
 
-/// A shard has leapt since the pass began, or another pass has taken its place.
+/// A shard's term has jumped since the pass began, or another pass has taken its place.
 pub struct Superseded;
 
 pub struct Pass<'a> {

@@ -14,7 +14,7 @@ use tidewater_protocol::read::When;
 use tidewater_protocol::{GroupId, RpcError, Time, call};
 
 use crate::node::{Node, within};
-use crate::reads::PATIENCE;
+use crate::reads::TIMEOUT;
 
 /// Asks a voter of these groups for the highest log time among them, as of the call.
 #[derive(Serialize, Deserialize)]
@@ -125,6 +125,6 @@ impl Node {
             host.confirm(group).await?;
             host.read(group, |_, _, now| now)
         }));
-        Ok(within(PATIENCE, RpcError::Behind, times).await?.into_iter().max().unwrap_or_default())
+        Ok(within(TIMEOUT, RpcError::Behind, times).await?.into_iter().max().unwrap_or_default())
     }
 }

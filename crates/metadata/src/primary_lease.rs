@@ -40,11 +40,11 @@ const TICK: Duration = Duration::from_millis(250);
 const MAX_TRIES_UNDER_WAY: usize = 8;
 
 /// How long one node gets to answer. A guess, far above the delay of a congested link.
-const ASK_PATIENCE: Duration = Duration::from_secs(10);
+const ASK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a restarted primary without a lease waits to hear of a promotion. A guess: several handshakes between
 /// continents, and less than writers wait.
-const NEWS_PATIENCE: Duration = Duration::from_secs(2);
+const NEWS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Writers wait, and are not refused, for so many ticks without a renewal. They are counted, so that a node which has
 /// just started or woken gets five seconds to be heard.
@@ -266,7 +266,7 @@ async fn is_outlived(node: &Node, map: &ClusterMap) -> bool {
         let (Ok(peer), hello) = (node.peer(id), Hello { map_version: map.version }) else {
             return false;
         };
-        let welcome = peer.call_within(NEWS_PATIENCE, &hello).await;
+        let welcome = peer.call_within(NEWS_TIMEOUT, &hello).await;
         welcome.is_ok_and(|it| it.map.is_some_and(|theirs| theirs.epoch > map.epoch))
     };
     let others = map.region_ids().filter(|&it| it != node.region);
@@ -313,7 +313,7 @@ async fn ask_neighbours(node: &Node) {
 }
 
 async fn ask(node: &Node, id: NodeId) -> Result<Grant, RpcError> {
-    node.peer(id)?.call_within(ASK_PATIENCE, &RenewPrimaryLease).await
+    node.peer(id)?.call_within(ASK_TIMEOUT, &RenewPrimaryLease).await
 }
 
 /// Whether so many of the `answers` are yes. It returns as soon as they are.

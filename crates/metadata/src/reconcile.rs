@@ -1,4 +1,4 @@
-//! Starting and serving the [`Pass`] that reconciles the shards' records with their entries, after a leap.
+//! Starting and serving the [`Pass`] that reconciles the shards' records with their entries, after a term jump.
 //!
 //! `namespace/shard/reconcile.rs` says why it misses no file. One pass serves all shards, so the coordinator's
 //! leader runs it. That node stores nothing about it: each shard knows whether it needs one, and asks.
@@ -22,7 +22,7 @@ use tokio::time::sleep;
 
 use crate::node::Node;
 use crate::pass::Pass;
-use crate::reads::PATIENCE;
+use crate::reads::TIMEOUT;
 
 /// How often a shard's leader asks for a pass, and how soon a call that failed is made again. A guess.
 const ASK_PERIOD: Duration = Duration::from_millis(500);
@@ -119,7 +119,7 @@ impl Node {
         if let Ok(progress) = self.call_leader(shard.into(), &call).await {
             return progress;
         }
-        // The home reads its disk for each owner, so the whole may outlast a call's patience at every try.
+        // The home reads its disk for each owner, so the whole may outlast a call's timeout at every try.
         let mut progress = Progress::default();
         for few in owners.chunks(OWNERS_AFTER_A_FAILURE) {
             let step = Step::Count(*began, few.to_vec());
@@ -172,7 +172,7 @@ impl Node {
     ) -> Result<R, RpcError> {
         self.require_leader(shard.into())?;
         self.bring_to(shard, seen).await?;
-        self.read_until(shard, PATIENCE, |shard, state, now| {
+        self.read_until(shard, TIMEOUT, |shard, state, now| {
             let is_final = now >= seen && shard.safe_time(now) >= at;
             is_final.then(|| read(shard, state, now)).transpose()
         })

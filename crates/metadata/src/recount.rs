@@ -16,7 +16,7 @@ use tidewater_protocol::{RpcError, ShardId, Timed};
 use tokio::time::timeout;
 
 use crate::node::Node;
-use crate::reads::PATIENCE;
+use crate::reads::TIMEOUT;
 
 /// How long a call waits for a count. It is less than a client waits for an answer.
 const POLL: Duration = Duration::from_millis(500);
@@ -42,7 +42,7 @@ impl Recounts {
         RecountUsage { shard, seen }: RecountUsage,
     ) -> Result<Option<bool>, RpcError> {
         self.node.bring_to(shard, seen).await?;
-        self.node.read_until(shard, PATIENCE, |_, _, now| Ok((now >= seen).then_some(()))).await?;
+        self.node.read_until(shard, TIMEOUT, |_, _, now| Ok((now >= seen).then_some(()))).await?;
         let verdict = self.verdicts.lock().entry(shard).or_default().clone();
         while let Ok(mut last) = timeout(POLL, verdict.clone().lock_owned()).await {
             if let Some(verdict) = last.as_ref().filter(|it| it.time >= seen) {

@@ -101,8 +101,9 @@ async fn volume_changes(
     call: VolumeChanges,
 ) -> Result<Changes, RpcError> {
     // This is read first, so that the changes are at least as new.
-    let leap = node.host.seats().borrow().get(&GroupId::Registry).map_or(0, |seat| seat.leap);
-    let changes = survey(node, |survey| Changes { leap, ..survey.changes(&call) }).await?;
+    let term_jump =
+        node.host.seats().borrow().get(&GroupId::Registry).map_or(0, |seat| seat.term_jump);
+    let changes = survey(node, |survey| Changes { term_jump, ..survey.changes(&call) }).await?;
     let of_volumes = changes.volumes.iter().map(|it| it.sites.len() * it.geometry.width());
     let of_edits = changes.edits.iter().map(|edit| match &**edit {
         VolumeEdit::Opened(..) => 0,

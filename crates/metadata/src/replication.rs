@@ -18,7 +18,7 @@ use tidewater_protocol::{
 use crate::node::Node;
 use crate::pruning::MAX_BATCHES;
 use crate::quotas::MAX_LAG;
-use crate::reads::PATIENCE;
+use crate::reads::TIMEOUT;
 
 const _: () = assert!(HeldVersion::BATCH <= AreReplicated::MAX_FILES);
 
@@ -26,7 +26,7 @@ const _: () = assert!(HeldVersion::BATCH <= AreReplicated::MAX_FILES);
 const MAX_HELD_RECORDS: usize = 32_768;
 
 /// A home is asked about so many replacements in one call. Each can take several reads of its disk, and a call that outlasts
-/// its caller's patience would do so in every round. A guess.
+/// its caller's timeout would do so in every round. A guess.
 const REPLACEMENTS_PER_CALL: usize = 16;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
@@ -154,7 +154,7 @@ impl Node {
         }
         self.bring_to(shard, time).await?;
         let is_final = |now| (now >= time).then_some(());
-        self.read_until(shard, PATIENCE, |it, _, now| Ok(is_final(it.safe_time(now)))).await
+        self.read_until(shard, TIMEOUT, |it, _, now| Ok(is_final(it.safe_time(now)))).await
     }
 
     /// Goes through the shard's held versions, beginning at `from`, for as long as that releases

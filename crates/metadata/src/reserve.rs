@@ -31,7 +31,7 @@ const FLOOR_BYTES: u64 = 64 << 20;
 
 /// A refusal is remembered for ten minutes, in some 50 bytes. On the last of the reserve, one is logged this often.
 const REFUSAL_PERIOD: Duration = Duration::from_millis(10);
-const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An [`Allowance`] begins once no room has come back for this long, which is a round of pruning and a compaction.
 const ALLOWANCE_AFTER: Duration = Duration::from_secs(5);
@@ -203,7 +203,7 @@ impl Reserve {
             }
             request.not_after = Time::ZERO;
             if level == Level::Exhausted {
-                let turn = timeout(REFUSAL_PATIENCE, self.refusals.lock()).await;
+                let turn = timeout(REFUSAL_TIMEOUT, self.refusals.lock()).await;
                 let _turn = turn.map_err(|_| RpcError::Busy)?;
                 sleep(REFUSAL_PERIOD).await;
             }

@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::machine::TheRegistry;
 use crate::node::Node;
-use crate::reads::PATIENCE;
+use crate::reads::TIMEOUT;
 
 /// How often a node with a record that the map lacks looks whether it leads the registry. A guess.
 const RETRY_PERIOD: Duration = Duration::from_millis(250);
@@ -49,7 +49,7 @@ async fn put_in_map(node: &Node) {
             map.version += 1;
             // The registry refuses it if this node's map is not the newest.
             let command = Command::ChangeMap { map, term: seat.term };
-            drop(timeout(PATIENCE, node.propose(TheRegistry, &command)).await);
+            drop(timeout(TIMEOUT, node.propose(TheRegistry, &command)).await);
         }
         sleep(RETRY_PERIOD).await;
     }

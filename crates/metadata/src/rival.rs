@@ -21,7 +21,7 @@ use crate::node::Node;
 
 /// How often a lost region is asked, and how long it gets. Guesses.
 const PERIOD: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The primary that this node has met and yields to.
 #[derive(Default)]
@@ -64,14 +64,14 @@ pub async fn watch(node: Arc<Node>) {
 }
 
 async fn ask(node: &Node, own: &ClusterMap, id: NodeId) -> Option<()> {
-    let hello = node.peer(id).ok()?.call_within(PATIENCE, &Hello { map_version: 0 });
+    let hello = node.peer(id).ok()?.call_within(TIMEOUT, &Hello { map_version: 0 });
     let theirs = hello.await.ok()?.map?;
     if theirs.region_state(own.primary).takes_part() {
         let next = Some(node.transition.record()?);
         let news = Conclude(Resolution { ballot: Ballot::default(), next });
         let nodes = own.nodes_in(own.nodes.get(&id)?.region, NodeKind::Meta);
         join_all(
-            nodes.map(|(id, it)| node.peers.node(id, &it.address).call_within(PATIENCE, &news)),
+            nodes.map(|(id, it)| node.peers.node(id, &it.address).call_within(TIMEOUT, &news)),
         )
         .await;
     } else if rank(&theirs, own) > rank(own, &theirs)

@@ -23,9 +23,9 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
-    /// See [`Welcome::leap`].
-    pub fn leap(&self) -> u64 {
-        self.host.seats().borrow().values().map(|it| it.leap).max().unwrap_or_default()
+    /// See [`Welcome::term_jump`].
+    pub fn term_jump(&self) -> u64 {
+        self.host.seats().borrow().values().map(|it| it.term_jump).max().unwrap_or_default()
     }
 
     async fn hello(self: Arc<Self>, _: Context, hello: Hello) -> Result<Welcome, RpcError> {
@@ -41,7 +41,7 @@ impl Node {
             clock: self.read_clock()?,
             mark: self.tide.borrow().mark(),
             leaders,
-            leap: self.leap(),
+            term_jump: self.term_jump(),
         })
     }
 

@@ -32,7 +32,7 @@ const FULL_WAVE_STEPS: usize = 1024;
 const FULL_REPLY_BYTES: usize = 8 << 20;
 
 /// How long a shard that is in trouble can hold up the rest of its wave.
-const WAVE_PATIENCE: Duration = Duration::from_millis(250);
+const WAVE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Asks a voter of a shard to take steps to its leader.
 #[derive(Serialize, Deserialize)]
@@ -169,7 +169,7 @@ impl Node {
         let logged = batches.into_iter().zip(&mut replies);
         let logged = logged.map(async |(steps, reply)| *reply = self.log_steps(steps).await.ok());
         let all = FuturesUnordered::from_iter(logged).collect::<()>();
-        _ = timeout(WAVE_PATIENCE, all).await;
+        _ = timeout(WAVE_TIMEOUT, all).await;
         let mut bytes = 0;
         for reply in &mut replies {
             reply.take_if(|_| bytes >= FULL_REPLY_BYTES);

@@ -28,7 +28,7 @@ const MAX_QUEUED: usize = 4096;
 const MAX_REQUEST_BYTES: usize = MAX_COMMAND_BYTES / 2;
 
 /// How long a request waits for its decision. The client then asks again.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The end of a transaction is logged with the next decision, or on its own after about this long.
 const TIDY_PERIOD: Duration = Duration::from_millis(100);
@@ -47,20 +47,20 @@ struct Request {
 pub struct Requests {
     sender: mpsc::Sender<Request>,
     receiver: Mutex<mpsc::Receiver<Request>>,
-    end_of_reign: Notify,
+    end_of_leadership: Notify,
 }
 
 impl Default for Requests {
     fn default() -> Requests {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED);
-        Requests { sender, receiver: Mutex::new(receiver), end_of_reign: Notify::new() }
+        Requests { sender, receiver: Mutex::new(receiver), end_of_leadership: Notify::new() }
     }
 }
 
 impl Requests {
     /// Has a new driver take the place of this node's, if it has one.
-    pub fn end_reign(&self) {
-        self.end_of_reign.notify_one();
+    pub fn end_leadership(&self) {
+        self.end_of_leadership.notify_one();
     }
 }
 
@@ -83,7 +83,7 @@ impl Node {
             .sender
             .try_send(Request { txn, waiter, round })
             .map_err(|_| RpcError::Busy)?;
-        within(PATIENCE, RpcError::Lost, reply.map(|it| it.unwrap_or(Err(RpcError::Lost)))).await
+        within(TIMEOUT, RpcError::Lost, reply.map(|it| it.unwrap_or(Err(RpcError::Lost)))).await
     }
 
     /// The id for the directory that `op` makes. It is drawn here, since a state machine has no
@@ -106,15 +106,15 @@ impl Node {
             let failure = tokio::select! {
                 biased;
                 Ok(_) = seats.wait_for(|seats| seat_in(seats) != seat) => continue,
-                () = self.requests.end_of_reign.notified() => continue,
+                () = self.requests.end_of_leadership.notified() => continue,
                 Err(failure) = self.serve(seat, &mut requests) => failure,
             };
-            tracing::debug!(%failure, "the coordinator's reign has ended");
+            tracing::debug!(%failure, "the coordinator's leadership has ended");
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// Reigns if this node leads, and otherwise turns requests away. It ends only if a reign fails.
+    /// Coordinates if this node leads, and otherwise turns requests away. It ends only if a leadership fails.
     async fn serve(
         &self,
         seat: Option<RoleState>,
@@ -240,7 +240,7 @@ impl<'a> CoordinatorLeader<'a> {
             (is_wanted && self.window.is_open(now)).then(|| self.driver.poll_command())??;
         match &command {
             Command::Decide { decide, .. } => self.window.handle_departure(decide.len(), now),
-            // This ends the reign.
+            // This ends the leadership.
             _ => tracing::warn!("changes to directories were lost, so run `tidewater check`"),
         }
         Some(command)

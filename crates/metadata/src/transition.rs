@@ -32,10 +32,10 @@ use crate::tide::StoredMark;
 
 /// For this long around a change of epoch, writers are told to wait and are not refused. A guess, several times what
 /// the change takes on a busy machine.
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 
 /// How long a peer gets to say what it knows, on any continent.
-const ASK_PATIENCE: Duration = Duration::from_secs(2);
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Stored {
@@ -136,8 +136,8 @@ impl Transition {
     pub fn handle_start(&self, now: Time) {
         let stored = self.stored.lock();
         let last = stored.entered.as_ref().and_then(|(record, _)| record.endings.last());
-        if last.is_some_and(|it| now.since(it.clock) < PATIENCE) {
-            *self.patient_until.lock() = Instant::now() + PATIENCE;
+        if last.is_some_and(|it| now.since(it.clock) < TIMEOUT) {
+            *self.patient_until.lock() = Instant::now() + TIMEOUT;
         }
     }
 
@@ -337,7 +337,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, async |node, _, PauseWrites(epoch)| {
         if epoch == node.map().epoch {
             node.host.pause(PauseWrites::PAUSE).await;
-            *node.transition.patient_until.lock() = Instant::now() + PATIENCE;
+            *node.transition.patient_until.lock() = Instant::now() + TIMEOUT;
         }
         standing(&node, Time::MAX).await
     });
@@ -407,7 +407,7 @@ pub async fn ask_around(node: &Node, map: &ClusterMap) -> Result<(), RpcError> {
     let drawn = nodes.get(node.env.random() as usize % nodes.len().max(1));
     let (id, drawn) = drawn.ok_or(RpcError::NotHere)?;
     let peer = node.peers.node(*id, &drawn.address);
-    let standing = peer.call_within(ASK_PATIENCE, &GetStanding(Time::MAX)).await?;
+    let standing = peer.call_within(ASK_TIMEOUT, &GetStanding(Time::MAX)).await?;
     let mut acceptor = Acceptor::of(node).await?;
     let Promises { cancelled, accepted, .. } = standing.promises;
     acceptor.go_on(cancelled, accepted.filter(|_| drawn.region == node.region)).await?;

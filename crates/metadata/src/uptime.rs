@@ -1,7 +1,7 @@
 //! Counting for how long each shard has been up, which is what its history ages by.
 //!
 //! A leader adds up small steps of cluster time, and logs the sum now and then. It leaves out a long
-//! step, which is a leap to the time of another replica set, and the time for which any other group is down.
+//! step, which is a jump to the time of another replica set, and the time for which any other group is down.
 //! What it has not logged when it stops leading is forgotten, so every error keeps history for longer.
 
 use std::collections::BTreeMap;

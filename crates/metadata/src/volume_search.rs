@@ -1,6 +1,6 @@
 //! Asking the storage nodes for the volumes that the registry may have [forgotten](ForgottenVolumes).
 //!
-//! Any leap of its log may be a restore. So after one, each leader asks each storage node once, as soon as it hears that node.
+//! Any term jump in its log may be a restore. So after one, each leader asks each storage node once, as soon as it hears that node.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use crate::node::Node;
 
 /// How many nodes are asked at once, how long a plan waits for them, and how soon one that has not answered is asked again. Guesses.
 const ASKS_AT_ONCE: usize = 256;
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_secs(30);
 
 /// A node that has been silent for longer is not asked. A guess of a few heartbeats.
@@ -25,7 +25,7 @@ const HEARD_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct VolumeSearch {
-    leap: u64,
+    term_jump: u64,
     /// The nodes that were asked, each with when to ask it again, unless it has answered.
     asked: BTreeMap<NodeId, Option<Instant>>,
     pub found: Arc<ForgottenVolumes>,
@@ -34,15 +34,16 @@ pub struct VolumeSearch {
 impl VolumeSearch {
     /// Asks the nodes that are due. Returns whether a plan that was made before this is out of date.
     pub async fn advance(&mut self, node: &Node) -> Result<bool, RpcError> {
-        let leap = node.host.seats().borrow().get(&GroupId::Registry).map_or(0, |seat| seat.leap);
-        let mut is_news = leap != self.leap;
+        let term_jump =
+            node.host.seats().borrow().get(&GroupId::Registry).map_or(0, |seat| seat.term_jump);
+        let mut is_news = term_jump != self.term_jump;
         if is_news {
             *self = VolumeSearch {
-                leap,
+                term_jump,
                 asked: BTreeMap::new(),
-                found: ForgottenVolumes::after(leap).into(),
+                found: ForgottenVolumes::after(term_jump).into(),
             };
-        } else if leap == 0 {
+        } else if term_jump == 0 {
             return Ok(false);
         }
         let call = &ListVolumes(survey(node, |it| it.next_volume()).await?);
@@ -58,7 +59,7 @@ impl VolumeSearch {
         let due = Vec::from_iter(storage.map(|(&id, _)| id).filter(is_due));
         let ask = |id| async move { (id, node.call_node(id, call).await) };
         let replies = stream::iter(due.clone()).map(ask).buffer_unordered(ASKS_AT_ONCE);
-        let replies: Vec<_> = replies.take_until(sleep(PATIENCE)).collect().await;
+        let replies: Vec<_> = replies.take_until(sleep(TIMEOUT)).collect().await;
         self.asked.extend(due.into_iter().map(|id| (id, Some(Instant::now() + RETRY_AFTER))));
         for (id, reply) in replies {
             let Ok(volumes) = reply else { continue };

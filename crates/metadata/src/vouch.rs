@@ -52,13 +52,14 @@ pub async fn inform_storage_nodes(node: Arc<Node>) {
     join(tell_of_changes(&node), tell_of_entries(&node)).await;
 }
 
-/// Tells them all whenever a group's members change or it leaps.
+/// Tells them all whenever a group's members change or its term jumps.
 async fn tell_of_changes(node: &Node) {
     let (mut last_news, mut untold) = (None, Vec::new());
     loop {
         sleep(TELL_PERIOD).await;
         let (map, seats) = (node.map(), node.host.seats());
-        let changes: Vec<_> = seats.borrow().values().map(|it| (it.members, it.leap)).collect();
+        let changes: Vec<_> =
+            seats.borrow().values().map(|it| (it.members, it.term_jump)).collect();
         let news = Some((map.version, changes));
         if last_news != news {
             untold = map.nodes_in(node.region, NodeKind::Storage).map(|(id, _)| id).collect();

@@ -16,10 +16,10 @@ use crate::node::Node;
 use crate::vouch::testimony;
 
 /// How long a write waits for its witness. A guess, far above a round trip within a region.
-const PATIENCE: Duration = Duration::from_millis(20);
+const TIMEOUT: Duration = Duration::from_millis(20);
 
 /// How long a call may take before another node is tried, and the pause once all have failed. Guesses.
-const CALL_PATIENCE: Duration = Duration::from_millis(250);
+const CALL_TIMEOUT: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -37,7 +37,7 @@ impl Witnessing {
     pub async fn until_heard(&self) {
         self.asked.send_modify(|it| *it += 1);
         let (number, mut heard) = (*self.asked.borrow(), self.heard.subscribe());
-        if timeout(PATIENCE, heard.wait_for(|&it| it >= number)).await.is_err() {
+        if timeout(TIMEOUT, heard.wait_for(|&it| it >= number)).await.is_err() {
             self.heard.send_replace(NOBODY_ANSWERS);
         }
     }
@@ -60,8 +60,8 @@ pub async fn run(node: Arc<Node>) {
         let began = tokio::time::Instant::now();
         let call =
             async { node.call_node(witness, &BriefWitness(testimony(&node).await?.0)).await };
-        let has_heard = timeout(CALL_PATIENCE, call).await == Ok(Ok(()));
-        let is_prompt = has_heard && began.elapsed() < PATIENCE;
+        let has_heard = timeout(CALL_TIMEOUT, call).await == Ok(Ok(()));
+        let is_prompt = has_heard && began.elapsed() < TIMEOUT;
         (turn, failures) =
             (turn + usize::from(!is_prompt), if has_heard { 0 } else { failures + 1 });
         if is_prompt {

@@ -23,8 +23,8 @@ const MAX_CONNECTIONS: usize = 128;
 const MAX_HEAD_BYTES: usize = 64 << 10;
 
 /// How long a caller has to send that head, and to be done with its one request.
-const HEAD_PATIENCE: Duration = Duration::from_secs(3);
-const CONNECTION_PATIENCE: Duration = Duration::from_secs(30);
+const HEAD_TIMEOUT: Duration = Duration::from_secs(3);
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The pause after a connection could not be accepted, as when there are no descriptors left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -71,7 +71,7 @@ where
         }
         match tidewater_net::accept_sparingly(&listener).await {
             Ok((stream, _)) => {
-                let talk = timeout(CONNECTION_PATIENCE, converse(stream, state.clone(), answer));
+                let talk = timeout(CONNECTION_TIMEOUT, converse(stream, state.clone(), answer));
                 oldest_first.push_back(tokio::spawn(talk));
             }
             Err(_) => sleep(ACCEPT_PAUSE).await,
@@ -94,7 +94,7 @@ where
         }
     });
     let mut server = http1::Builder::new();
-    server.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE);
+    server.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT);
     server.keep_alive(false).max_buf_size(MAX_HEAD_BYTES);
     if let Err(error) = server.serve_connection(TokioIo::new(stream), service).await {
         tracing::debug!(%error, "an HTTP connection failed");
@@ -113,7 +113,7 @@ async fn idle_strangers_keep_nobody_waiting() {
         let connect = || std::net::TcpStream::connect(address).unwrap();
         let _strangers: Vec<_> = (0..2 * MAX_CONNECTIONS).map(|_| connect()).collect();
         let (mut stream, mut answer) = (connect(), String::new());
-        stream.set_read_timeout(Some(CONNECTION_PATIENCE)).unwrap();
+        stream.set_read_timeout(Some(CONNECTION_TIMEOUT)).unwrap();
         stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
         stream.read_to_string(&mut answer).map(|_| answer)
     });

@@ -11,7 +11,7 @@ use tidewater_protocol::{Call, ClusterMap, NodeId, RegionId};
 use crate::Watched;
 
 /// Longer than a storage node waits for a disk that hangs, and well within a scrape's timeout.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Reading {
     /// There are none if the node did not answer.
@@ -89,5 +89,5 @@ impl MetaReading {
 }
 
 async fn ask<C: Call>(node: &Peer, call: &C) -> Option<C::Reply> {
-    node.call_within(PATIENCE, call).await.ok()
+    node.call_within(TIMEOUT, call).await.ok()
 }

@@ -24,7 +24,7 @@ const SPIN_FOR: Duration = Duration::from_micros(200);
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 /// How long a thread that waits for a mutex is waited for. A guess, above the time for which the holder may lose its core.
-const MUTEX_PATIENCE: Duration = Duration::from_millis(500);
+const MUTEX_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// How `fuser` begins the names of its threads.
 const NAME_PREFIX: &str = "fuser-";
@@ -78,7 +78,7 @@ impl Dispatchers {
         let began = Instant::now();
         loop {
             let is_busy = |it: &Dispatcher| {
-                it.is_runnable() || (began.elapsed() < MUTEX_PATIENCE && it.waits_for_mutex())
+                it.is_runnable() || (began.elapsed() < MUTEX_TIMEOUT && it.waits_for_mutex())
             };
             behind.retain(|(before, it)| is_busy(it) && it.dispatched.load(SeqCst) == *before);
             if behind.is_empty() {
@@ -169,7 +169,7 @@ mod tests {
         while dispatcher.is_runnable() {}
         let began = Instant::now();
         dispatchers.until_dispatched().await;
-        assert!(began.elapsed() >= MUTEX_PATIENCE);
+        assert!(began.elapsed() >= MUTEX_TIMEOUT);
         drop(held);
         other.unwrap().join().unwrap();
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 /// How long a request waits at its post. The kernel may have its directory locked. A guess.
-const PATIENCE: Duration = Duration::from_millis(100);
+const TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct Lookout<R>(Box<[Mutex<Post<R>>]>);
 
@@ -40,7 +40,7 @@ impl<R> Lookout<R> {
     /// Takes the requests that have waited too long by `now`.
     pub fn take_overdue(&self, now: Instant) -> impl Iterator<Item = R> {
         self.0.iter().map(Mutex::lock).filter_map(move |mut post| match *post {
-            Post::Waiting(_, since) if now - since >= PATIENCE => post.replace(Post::Stalled),
+            Post::Waiting(_, since) if now - since >= TIMEOUT => post.replace(Post::Stalled),
             _ => None,
         })
     }
@@ -62,8 +62,8 @@ fn a_request_goes_on_once_and_a_stalled_read_keeps_its_post() {
     let began = Instant::now();
     assert_eq!(lookout.read_for("quick", || assert!(overdue(began).is_empty())), Some("quick"));
     let stall = || {
-        assert_eq!(overdue(Instant::now() + PATIENCE), ["stalled"]);
-        assert!(overdue(Instant::now() + PATIENCE).is_empty());
+        assert_eq!(overdue(Instant::now() + TIMEOUT), ["stalled"]);
+        assert!(overdue(Instant::now() + TIMEOUT).is_empty());
         assert_eq!(lookout.read_for("next", || panic!("no post is free")), Some("next"));
     };
     assert_eq!(lookout.read_for("stalled", stall), None);

@@ -25,10 +25,10 @@ use crate::inodes::Place;
 use crate::procfs::{Pid, SystemCall, WritingCall};
 
 /// If a trace takes longer, each name is asked for in turn, so an error comes at the right one.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long to wait for a path that would only save time. The kernel may have its directory locked meanwhile.
-const PATH_PATIENCE: Duration = Duration::from_millis(250);
+const PATH_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// When the trail of a walk that was cut short is cleared away. No answer depends on it.
 const LIFETIME: Duration = Duration::from_secs(10);
@@ -106,13 +106,13 @@ impl PathPrefetcher {
 
     /// The system call that the caller is in, if that can be read now.
     pub async fn call_of(&self, caller: &Caller) -> Option<Arc<SystemCall>> {
-        self.is_on.then(|| caller.window())??.call_within(PATH_PATIENCE).await
+        self.is_on.then(|| caller.window())??.call_within(PATH_TIMEOUT).await
     }
 
     /// The caller's system call, if that is seen to write by a path. An answer rests on this, so it waits longer.
     pub async fn writing_call_of(&self, caller: &Caller) -> Option<WritingCall> {
         let window = self.is_on.then(|| caller.window())??;
-        window.may_be_writing().await.then_some(window)?.call_within(PATIENCE).await?.if_writing()
+        window.may_be_writing().await.then_some(window)?.call_within(TIMEOUT).await?.if_writing()
     }
 
     async fn trace(&self, caller: &Caller, from: &Place, asked: Asked) -> Option<Trail> {
@@ -121,7 +121,7 @@ impl PathPrefetcher {
         if routes.iter().all(|names| names.len() == 1) {
             return None;
         }
-        let client = caller.client().with_timeout(PATIENCE);
+        let client = caller.client().with_timeout(TIMEOUT);
         let walks = in_time_order(routes.len(), |n| walk(&client, from, &routes[n])).await.ok()?;
         let steps = in_order(walks.into_iter().zip(routes.iter().map(Vec::len)));
         Some(Trail { owner: Some((call, caller.client().clone())), steps, asked })

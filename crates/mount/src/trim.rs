@@ -104,7 +104,7 @@ impl Kernel {
 
 /// Makes a pass whenever one is due.
 pub async fn trim(fs: Arc<FileSystem>, kernel: Arc<Kernel>) {
-    let (env, inodes, trimming) = (fs.client.env(), &fs.desk.inodes, &fs.trimming);
+    let (env, inodes, trimming) = (fs.client.env(), &fs.draft_table.inodes, &fs.trimming);
     loop {
         while passes_due(&inodes.lock()) == 0 {
             trimming.due.notified().await;

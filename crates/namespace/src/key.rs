@@ -151,10 +151,10 @@ impl<A: Key, B: Key, C: Key> Key for (A, B, C) {
 
 impl Key for TxnId {
     fn write(&self, bytes: &mut Vec<u8>) {
-        (self.reign, self.number).write(bytes);
+        (self.leadership, self.number).write(bytes);
     }
     fn read(bytes: &mut Bytes) -> Option<Self> {
-        Key::read(bytes).map(|(reign, number)| TxnId { reign, number })
+        Key::read(bytes).map(|(leadership, number)| TxnId { leadership, number })
     }
 }
 

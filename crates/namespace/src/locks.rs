@@ -4,8 +4,8 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::heirs::Original;
 use tidewater_protocol::lease::{Leased, LockRequest};
+use tidewater_protocol::successors::Original;
 use tidewater_protocol::txn::{Lock, Question};
 use tidewater_protocol::write::{Mutation, Op, Removed};
 use tidewater_protocol::{DirId, Extent, FileId, HashMap, HashSet, Name, ShardCount, Time};
@@ -85,7 +85,7 @@ pub fn on_lease(on: Leased) -> Lock {
     }
 }
 
-/// The lock under which any version of a name gets an heir. It yields no version that could pass for the one to restore.
+/// The lock under which any version of a name gets a successor. It yields no version that could pass for the one to restore.
 pub fn on_history_of(version: &Removed) -> Lock {
     Lock::Removed(Removed { until: Time::MAX, ..version.clone() })
 }

@@ -1,7 +1,7 @@
 //! Noticing that a shard or the coordinator has lost writes that the other has, as after a restore.
 //!
 //! Both keep a checksum of the decisions that changed directories on that shard: the sum of their commit
-//! times. A sweep comes after every decision of earlier reigns has been settled, so the two must then be equal.
+//! times. A sweep comes after every decision of earlier leaderships has been settled, so the two must then be equal.
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
@@ -12,11 +12,11 @@ use crate::table::{Cell, Table};
 
 const TALLY: Cell<Tally> = Table::new(b'S');
 
-/// A shard's sums. The latest reign has its own, since its settles can come before its sweep.
+/// A shard's sums. The latest leadership has its own, since its settles can come before its sweep.
 #[derive(Default, Serialize, Deserialize)]
 struct Tally {
     earlier: u64,
-    /// The number of that reign, and its sum.
+    /// The number of that leadership, and its sum.
     latest: (u64, u64),
 }
 
@@ -36,20 +36,20 @@ pub fn count_settle(state: &mut dyn State, settle: &Settle) -> Result<(), KvErro
     if !settle.effects.iter().any(counts) {
         return Ok(());
     }
-    let Tally { mut earlier, latest: (mut reign, mut sum) } = TALLY.load(state)?;
-    if settle.txn.reign.0 > reign {
-        (earlier, reign, sum) = (earlier.wrapping_add(sum), settle.txn.reign.0, 0);
+    let Tally { mut earlier, latest: (mut leadership, mut sum) } = TALLY.load(state)?;
+    if settle.txn.leadership.0 > leadership {
+        (earlier, leadership, sum) = (earlier.wrapping_add(sum), settle.txn.leadership.0, 0);
     }
-    let own = if settle.txn.reign.0 == reign { &mut sum } else { &mut earlier };
+    let own = if settle.txn.leadership.0 == leadership { &mut sum } else { &mut earlier };
     *own = add(*own, settle.time);
-    TALLY.put(state, &(), &Tally { earlier, latest: (reign, sum) });
+    TALLY.put(state, &(), &Tally { earlier, latest: (leadership, sum) });
     Ok(())
 }
 
-/// A shard's sum for the reigns before `reign`, if no later one has begun.
-pub fn before(state: &dyn State, reign: CoordinatorEpoch) -> Result<u64, KvError> {
+/// A shard's sum for the leaderships before `leadership`, if no later one has begun.
+pub fn before(state: &dyn State, leadership: CoordinatorEpoch) -> Result<u64, KvError> {
     let Tally { earlier, latest: (latest, sum) } = TALLY.load(state)?;
-    Ok(if latest < reign.0 { earlier.wrapping_add(sum) } else { earlier })
+    Ok(if latest < leadership.0 { earlier.wrapping_add(sum) } else { earlier })
 }
 
 pin_tables!(TALLY);

@@ -213,13 +213,13 @@ impl Peer {
         self.call_with(call, Bytes::new()).map_ok(|(reply, _)| reply)
     }
 
-    /// Like [`Peer::call`], but an answer that takes longer than `patience` is [`RpcError::Lost`].
+    /// Like [`Peer::call`], but an answer that takes longer than `time_limit` is [`RpcError::Lost`].
     pub fn call_within<C: Call>(
         &self,
-        patience: Duration,
+        time_limit: Duration,
         call: &C,
     ) -> impl Future<Output = Result<C::Reply, RpcError>> + Send + use<C> {
-        tokio::time::timeout(patience, self.call(call)).unwrap_or_else(|_| Err(RpcError::Lost))
+        tokio::time::timeout(time_limit, self.call(call)).unwrap_or_else(|_| Err(RpcError::Lost))
     }
 
     /// Like [`Peer::call`], with raw bytes beside the call and beside the reply.

@@ -84,7 +84,7 @@ pub fn at_time(
     (winner, time): (RegionId, Time),
     promotion: &Promotion,
 ) -> Result<EpochRecord, Refusal> {
-    // The old primary may go on electing and leaping. Its terms stay below this, and the step to it counts as a leap.
+    // The old primary may go on electing and making term jumps. Its terms stay below this, and the step to it counts as a term jump.
     let terms = standings.values().flat_map(|it| it.logs.values()).map(|it| it.term);
     let losses = PrimaryEpoch::split(terms.max().unwrap_or(0)).0;
     let next_term = PrimaryEpoch(losses.0 + 1).term_at(Date(0));

@@ -108,13 +108,13 @@ pub struct Operator {
     env: Env,
     peers: Peers,
     map: ClusterMap,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Operator {
-    /// `map` may be old. Each step is tried for as long as `patience`.
-    pub fn new(env: Env, map: ClusterMap, patience: Duration) -> Operator {
-        Operator { peers: Peers::new(env.clone()), env, map, patience }
+    /// `map` may be old. Each step is tried for as long as `timeout`.
+    pub fn new(env: Env, map: ClusterMap, timeout: Duration) -> Operator {
+        Operator { peers: Peers::new(env.clone()), env, map, timeout }
     }
 
     /// The newest map that it has met.
@@ -132,9 +132,9 @@ impl Operator {
     pub async fn foresee(
         &self,
         promotion: &Promotion,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Option<EpochRecord>, Refusal> {
-        let mut hasty = Operator { patience, ..self.clone() };
+        let mut hasty = Operator { timeout, ..self.clone() };
         let foresee = async |it: &mut Operator| match it.fenced_for_lost_region(promotion).await? {
             Some(_) => Ok(None),
             None => Ok(it.prepare(promotion).await?.map(|(_, record)| record)),
@@ -378,9 +378,7 @@ impl Operator {
         let began = Instant::now();
         loop {
             match step(self).await {
-                Err(no)
-                    if !matches!(no, Refusal::Invalid(_)) && began.elapsed() < self.patience =>
-                {
+                Err(no) if !matches!(no, Refusal::Invalid(_)) && began.elapsed() < self.timeout => {
                     // Two commands must not go on outbidding each other.
                     sleep(RETRY_PAUSE * (1 + self.env.random() % 4) as u32).await;
                 }

@@ -11,7 +11,7 @@ use tidewater_protocol::{Call, NodeId, NodeKind, RegionId};
 use crate::{Operator, Refusal, Standings, cut};
 
 /// How long one node gets to sync and to answer, on any continent.
-const CALL_PATIENCE: Duration = Duration::from_secs(3);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The regions besides the old primary without which an epoch may not begin, unless they are given up.
 pub(crate) fn must_accept(record @ EpochRecord { map, .. }: &EpochRecord) -> Vec<RegionId> {
@@ -95,7 +95,7 @@ impl Operator {
     ) -> BTreeMap<NodeId, C::Reply> {
         let asks = nodes.map(async |&id| {
             let peer = self.peers.node(id, &self.map.nodes.get(&id)?.address);
-            Some((id, peer.call_within(CALL_PATIENCE, call).await.ok()?))
+            Some((id, peer.call_within(CALL_TIMEOUT, call).await.ok()?))
         });
         join_all(asks).await.into_iter().flatten().collect()
     }

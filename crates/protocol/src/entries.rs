@@ -64,9 +64,9 @@ impl DerefMut for Entries {
 }
 
 impl Redact for Entries {
-    fn veil(&mut self, user: &User) {
+    fn redact(&mut self, user: &User) {
         if self.packed.as_ref().is_none_or(|packed| packed[0] == 0) {
-            self.iter_mut().for_each(|(_, listed)| listed.veil(user));
+            self.iter_mut().for_each(|(_, listed)| listed.redact(user));
         }
     }
 }
@@ -132,7 +132,7 @@ mod tests {
     }
 
     #[test]
-    fn packed_entries_are_sent_and_veiled_as_plain_ones_are() {
+    fn packed_entries_are_sent_and_redacted_as_plain_ones_are() {
         let user: User = example();
         for (mode, gid) in [0o644, 0o604, 0o640, 0o600]
             .into_iter()
@@ -143,8 +143,8 @@ mod tests {
             let mut plain = Entries::from(vec![(example(), Listed::File(file))]);
             let mut packed = Entries::unpack(plain.pack().into());
             assert_eq!(codec::encode(&(&packed, 7)), codec::encode(&(&plain, 7)));
-            plain.veil(&user);
-            packed.veil(&user);
+            plain.redact(&user);
+            packed.redact(&user);
             assert_eq!(codec::encode(&packed), codec::encode(&plain));
             assert!(mode != 0o600 || packed[0].1 != Listed::File(file));
         }

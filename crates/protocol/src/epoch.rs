@@ -2,7 +2,7 @@
 //!
 //! A region that was the primary may come back and go on counting terms, versions and ids from where it stopped.
 //! So the epoch is in the top bits of each of those. Nothing of an earlier epoch then equals or outranks anything of
-//! a later one. In a term those bits count only the changes that gave up writes, so that a planned one is no leap.
+//! a later one. In a term those bits count only the changes that gave up writes, so that a planned one is no term jump.
 
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ impl PrimaryEpoch {
     /// The last that a cluster can have.
     pub const MAX: PrimaryEpoch = PrimaryEpoch((1 << BITS) - 1);
 
-    /// The epoch of a Raft term, a coordinator's reign or a map's version, and the rest of that number.
+    /// The epoch of a Raft term, a coordinator's leadership or a map's version, and the rest of that number.
     pub fn split(number: u64) -> (PrimaryEpoch, u64) {
         (PrimaryEpoch((number >> (u64::BITS - BITS)) as u16), number & u64::MAX >> BITS)
     }
@@ -29,7 +29,7 @@ impl PrimaryEpoch {
         u64::from(self.0) << (u64::BITS - BITS) | rest
     }
 
-    /// The term that voters of this epoch leap to when their wall clock shows `wall`.
+    /// The term that voters of this epoch jump to when their wall clock shows `wall`.
     ///
     /// A map's version rounds a term down, so an epoch's terms begin at a number that this leaves alone.
     pub fn term_at(self, wall: Date) -> u64 {
@@ -61,7 +61,7 @@ mod tests {
         for epoch in (0..=PrimaryEpoch::MAX.0).map(PrimaryEpoch) {
             for wall in [i64::MIN, 0, 1_800_000_000_000_000_000, i64::MAX] {
                 let term = epoch.term_at(Date(wall));
-                // Leaps and elections go on from there: a billion leaps are far more than a cluster sees.
+                // Term jumps and elections go on from there: a billion jumps are far more than a cluster sees.
                 for number in [term, map.version_in(term), term + (1 << 50)] {
                     assert_eq!(PrimaryEpoch::split(number).0, epoch);
                 }

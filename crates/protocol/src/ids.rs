@@ -82,9 +82,9 @@ id! {
 /// A transaction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId {
-    /// The reign that began it.
-    pub reign: CoordinatorEpoch,
-    /// A number that is used once in that reign.
+    /// The leadership that began it.
+    pub leadership: CoordinatorEpoch,
+    /// A number that is used once in that leadership.
     pub number: u64,
 }
 

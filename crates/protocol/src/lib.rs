@@ -14,7 +14,7 @@
 //!    them from another region, and [`upkeep`] says when to copy and erase them.
 //! 6. The cluster: `map`, [`node`] and [`registry`]; and for those who watch it, [`vitals`] and
 //!    [`inspect`].
-//! 7. Who may do what: `access`, [`permissions`], `role` and `veil`. [`Method`] lists every call
+//! 7. Who may do what: `access`, [`permissions`], `role` and `redact`. [`Method`] lists every call
 //!    there is, with the credential that it needs.
 
 mod access;
@@ -33,7 +33,6 @@ mod error;
 pub mod fetch;
 pub mod format;
 pub mod generation;
-pub mod heirs;
 mod ids;
 pub mod inspect;
 pub mod lease;
@@ -50,18 +49,19 @@ pub mod rack;
 pub mod read;
 pub mod receipts;
 pub mod reconcile;
+mod redact;
 pub mod registry;
 pub mod relay;
 mod role;
 pub mod slice;
 pub mod snapshot;
+pub mod successors;
 mod time;
 pub mod transition;
 pub mod txn;
 pub mod unfinished;
 pub mod upgrade;
 pub mod upkeep;
-mod veil;
 mod version;
 pub mod vitals;
 pub mod volume;
@@ -88,9 +88,9 @@ pub use ids::{
 };
 pub use map::{ClusterMap, Node, NodeKind, Region, RegionState};
 pub use name::{MAX_DEPTH, MAX_NAME_BYTES, Name, Place, Resolved};
+pub use redact::{Redact, is_closed_to};
 pub use role::Role;
 pub use time::{Time, Timed};
-pub use veil::{Redact, is_closed_to};
 pub use version::{Branch, Extent, Fork, Inode, InodeNumber, InodeSalt, Tail, Version};
 pub use xattrs::{DIGESTS_XATTR, MAX_XATTR_BYTES, XattrChange, Xattrs, is_s3_xattr, s3_tag};
 

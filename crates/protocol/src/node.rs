@@ -31,7 +31,7 @@ pub struct Welcome {
     /// The leaders that the node knows of.
     pub leaders: Vec<(GroupId, NodeId)>,
     /// It rises whenever one of the node's groups may have lost writes, as in a restore.
-    pub leap: u64,
+    pub term_jump: u64,
     /// How many of the node's replicas stand still or are far behind, as when it is cut off from their leaders.
     #[serde(default, with = "crate::codec::Added::<6000>")]
     pub lagging: u32,
@@ -284,8 +284,8 @@ pub struct LogSummary {
     pub last: (u64, u64),
     /// The last that it has applied.
     pub applied: (u64, u64),
-    /// The first after its last leap, which tells of lost entries even once the log is cut beyond them.
-    pub leap: (u64, u64),
+    /// The first after its last term jump, which tells of lost entries even once the log is cut beyond them.
+    pub term_jump: (u64, u64),
 }
 
 impl LogSummary {
@@ -298,7 +298,7 @@ impl LogSummary {
     pub fn may_hold(&self, (term, index): (u64, u64)) -> bool {
         match self.terms.iter().rfind(|&&(_, first)| first <= index) {
             Some(&(own_term, _)) => own_term == term && index <= self.last.1,
-            None if index >= self.leap.1 && term < self.leap.0 => false,
+            None if index >= self.term_jump.1 && term < self.term_jump.0 => false,
             None => self.terms.first().is_some_and(|&(cut_term, _)| term <= cut_term),
         }
     }

@@ -13,7 +13,7 @@ pub enum Sources {
     /// The write is no part of a restore.
     #[default]
     None,
-    /// Those with these veiled ids.
+    /// Those with these redacted ids.
     These(BTreeSet<FileId>),
     /// Too many to name, so no version gives way.
     Many,
@@ -25,7 +25,7 @@ impl Sources {
 
     /// The versions that have these contents.
     pub fn of(files: impl IntoIterator<Item = FileId>) -> Sources {
-        let all: BTreeSet<_> = files.into_iter().map(|it| it.veiled()).collect();
+        let all: BTreeSet<_> = files.into_iter().map(|it| it.redacted()).collect();
         if all.len() > Sources::MAX_NAMED { Sources::Many } else { Sources::These(all) }
     }
 
@@ -34,7 +34,7 @@ impl Sources {
         match self {
             Sources::None => false,
             Sources::These(all) => {
-                let file = file.veiled();
+                let file = file.redacted();
                 all.iter().any(|it| it.is_like(file))
             }
             Sources::Many => true,
@@ -209,7 +209,7 @@ impl GetRoom {
 #[allow(missing_docs, reason = "described above")]
 pub struct UnsavedAmount {
     pub dir: DirId,
-    /// The veiled id of the version that they replace or add to. Nothing for new files.
+    /// The redacted id of the version that they replace or add to. Nothing for new files.
     pub onto: Option<FileId>,
     pub amount: Amount,
 }

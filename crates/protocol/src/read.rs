@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Added, Since};
-use crate::heirs::Heir;
 use crate::quota::Amount;
+use crate::successors::FileSuccessor;
 use crate::write::Bulk;
 use crate::{
     Access, ClientId, Date, DirId, Directory, Entry, Extent, FileId, FsError, Inode, InodeNumber,
@@ -92,20 +92,20 @@ pub struct Locate {
     pub since: Time,
     /// The file. Only those who may open it know this.
     pub inode: Inode,
-    /// The id of one rewrite, if later ones are not wanted. It may be veiled.
+    /// The id of one rewrite, if later ones are not wanted. It may be redacted.
     pub only: Option<FileId>,
 }
 call!(Locate => Answer<Whereabouts>);
 
-/// The reply to [`Locate`]. Root is also told the heirs that the file has left at that name.
+/// The reply to [`Locate`]. Root is also told the successors that the file has left at that name.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Whereabouts {
     /// It has that name.
     Here(Found),
     /// It was removed or replaced there at this time, and this is how it last was.
-    Ended(Found, Time, #[serde(default, with = "Added::<5501>")] Vec<Heir>),
+    Ended(Found, Time, #[serde(default, with = "Added::<5501>")] Vec<FileSuccessor>),
     /// It was moved to this name, at this time.
-    Moved(DirId, Name, Time, #[serde(default, with = "Added::<5502>")] Vec<Heir>),
+    Moved(DirId, Name, Time, #[serde(default, with = "Added::<5502>")] Vec<FileSuccessor>),
 }
 
 /// Reads a directory's own attributes.

@@ -28,5 +28,5 @@ call!(FindReceipt => Answer<AppliedAt>);
 pub struct AppliedAt(pub Option<Time>);
 
 impl Redact for AppliedAt {
-    fn veil(&mut self, _: &User) {}
+    fn redact(&mut self, _: &User) {}
 }

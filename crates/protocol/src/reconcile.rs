@@ -130,7 +130,7 @@ pub struct Bookmark {
     pub next: Option<Bytes>,
 }
 
-/// Asks a shard's leader how far the last pass has come, unless the shard has leapt since that began.
+/// Asks a shard's leader how far the last pass has come, unless the shard's term has jumped since that began.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetBookmark {
     /// The shard.

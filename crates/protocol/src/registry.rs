@@ -168,7 +168,7 @@ pub struct Changes {
     /// The version that the replica has reached. A volume that it has changed since `version` is left for a later reply.
     pub latest: u64,
     /// Rises when the registry may have lost changes. Versions from before then mean nothing.
-    pub leap: u64,
+    pub term_jump: u64,
     /// The storage nodes, of any region, that the replica has not heard lately.
     pub silent: Vec<NodeId>,
 }

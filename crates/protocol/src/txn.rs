@@ -11,11 +11,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Since;
-use crate::heirs::{Descent, Heir};
 use crate::lease::{Grant, Leased, Ranges};
 use crate::link::{LinkId, LinkedNames};
 use crate::quota::QuotaChange;
 use crate::reconcile::LongJoin;
+use crate::successors::{Descent, FileSuccessor};
 use crate::write::DirCondition;
 use crate::write::{Bulk, Change, Removed};
 use crate::{
@@ -28,13 +28,13 @@ use crate::{
 pub struct Steps {
     /// The shard.
     pub shard: ShardId,
-    /// The reign that it comes from.
-    pub reign: CoordinatorEpoch,
-    /// It rises within a reign. A shard takes no prepares from a batch once it has had a later one.
+    /// The leadership that it comes from.
+    pub leadership: CoordinatorEpoch,
+    /// It rises within a leadership. A shard takes no prepares from a batch once it has had a later one.
     pub number: u64,
     /// Applied first, since they free what the prepares may need.
     pub settles: Vec<Settle>,
-    /// Given if the intents that are left from earlier reigns are all undecided, and are to be
+    /// Given if the intents that are left from earlier leaderships are all undecided, and are to be
     /// dropped.
     pub sweep: Option<Sweep>,
     /// Applied last.
@@ -42,12 +42,12 @@ pub struct Steps {
 }
 call!(Steps => Vec<Vote>);
 
-/// What a new reign tells each shard once.
+/// What a new leadership tells each shard once.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sweep {
     /// When the paths through the root last broke, or zero.
     pub paths_broke: Time,
-    /// The coordinator's checksum of what earlier reigns did to directories on this shard. If the shard's
+    /// The coordinator's checksum of what earlier leaderships did to directories on this shard. If the shard's
     /// differs, its reply begins with a vote that has only [`Fact::Tally`].
     pub tally: u64,
 }
@@ -77,7 +77,7 @@ pub enum Lock {
     Name(DirId, Name),
     /// A whole directory, which is about to be removed or given other permissions.
     Directory(DirId),
-    /// A whole directory that is about to be made, or was removed and gets an heir. It excludes what [`Lock::Directory`] does, but
+    /// A whole directory that is about to be made, or was removed and gets a successor. It excludes what [`Lock::Directory`] does, but
     /// the shard reports no facts about it, which saves a search of the disk for a row that cannot
     /// be there.
     NewDirectory(DirId),
@@ -236,10 +236,10 @@ pub enum Effect {
     Label(DirId, Vec<DirId>),
     /// Sets or removes a directory's own quota.
     SetQuota(DirId, QuotaChange),
-    /// Gives a version that has ended an heir, unless it has been pruned. A time after this effect's own stands for that.
-    HandOn(Removed, Since<1, Heir>),
-    /// Makes the second directory the heir of the first, if that has been removed and not yet pruned.
-    /// Without a descent it is the only heir.
+    /// Gives a version that has ended a successor, unless it has been pruned. A time after this effect's own stands for that.
+    HandOn(Removed, Since<1, FileSuccessor>),
+    /// Makes the second directory the successor of the first, if that has been removed and not yet pruned.
+    /// Without a descent it is the only successor.
     HandOnDir(
         DirId,
         Since<1, DirId>,

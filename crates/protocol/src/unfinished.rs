@@ -31,7 +31,7 @@ pub struct UnfinishedVersions(pub Vec<Found>);
 
 /// The shard has left out those of other users.
 impl Redact for UnfinishedVersions {
-    fn veil(&mut self, _: &User) {
+    fn redact(&mut self, _: &User) {
         self.0.iter_mut().for_each(Found::hide_pieces);
     }
 }

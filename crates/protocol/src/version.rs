@@ -33,9 +33,9 @@ impl InodeNumber {
         InodeNumber((hash % (1 << 62)).max(2))
     }
 
-    /// The number of a file whose first version is `first`, which may be a veiled id, and has no salt.
+    /// The number of a file whose first version is `first`, which may be a redacted id, and has no salt.
     pub fn of(first: FileId) -> InodeNumber {
-        InodeNumber::from_hash(first.veiled().random())
+        InodeNumber::from_hash(first.redacted().random())
     }
 }
 
@@ -47,7 +47,7 @@ impl Inode {
 
     /// The inode of the file whose first version is `first`. The id cannot be worked out from it.
     pub fn salted(first: FileId, salt: Option<InodeSalt>) -> Inode {
-        // With no salt, the first word is that of the veiled id.
+        // With no salt, the first word is that of the redacted id.
         let mut hasher = Sha256::new_with_prefix(first.random().to_le_bytes());
         salt.inspect(|salt| hasher.update(salt.to_le_bytes()));
         let digest = hasher.finalize();
@@ -81,7 +81,7 @@ pub type InodeSalt = Since<1, u64>;
 pub struct Version {
     /// The file.
     pub inode: Inode,
-    /// The veiled id of its last rewrite.
+    /// The redacted id of its last rewrite.
     pub id: FileId,
     /// Its length.
     pub size: u64,
@@ -109,7 +109,7 @@ impl Version {
     /// The first version of a new file.
     pub fn first(id: FileId, salt: Option<InodeSalt>, size: u64) -> Version {
         let inode = Inode::salted(id, salt);
-        Version { inode, id: id.veiled(), size, home: id.home(), fork: None }
+        Version { inode, id: id.redacted(), size, home: id.home(), fork: None }
     }
 }
 
@@ -125,7 +125,7 @@ pub struct Tail {
     /// How many of its bytes belong to this version.
     pub len: u64,
     /// To know this is to be allowed to read that many bytes. Each append has a key of its own, so a
-    /// user who could read an earlier version cannot read what is appended after a `chmod`. A veiled entry
+    /// user who could read an earlier version cannot read what is appended after a `chmod`. A redacted entry
     /// has its [`Fork`] here for a user who may write the file, and else zero.
     #[serde(with = "postcard::fixint::le")]
     pub key: u64,
@@ -294,7 +294,7 @@ impl File {
 
     /// Which version this is. Moves and changes of attributes do not make another.
     pub fn version(&self) -> Version {
-        let id = self.id.veiled();
+        let id = self.id.redacted();
         Version {
             inode: self.inode(),
             id,
@@ -309,9 +309,9 @@ impl File {
 }
 
 #[test]
-fn an_id_and_its_veil_give_the_same_inode_number() {
+fn an_id_and_its_redaction_give_the_same_inode_number() {
     let id = FileId::new(ShardId(3), crate::Time::ZERO, 7);
-    assert_eq!([id, id.veiled()].map(InodeNumber::of), [Inode::of(id).number(); 2]);
+    assert_eq!([id, id.redacted()].map(InodeNumber::of), [Inode::of(id).number(); 2]);
 }
 
 #[test]

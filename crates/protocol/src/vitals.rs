@@ -48,7 +48,7 @@ pub enum RoleStats {
         disks: Vec<DiskReport>,
         /// How often the scrub or a reader has found a block with wrong bytes.
         damaged_blocks: u64,
-        /// What its keeper has done about that, and about lost disks.
+        /// What its maintenance worker has done about that, and about lost disks.
         mending: Mending,
     },
 }

@@ -27,7 +27,7 @@ use crate::caller::Caller;
 use crate::panics::contained;
 use crate::screen::screen;
 use crate::tls::Tls;
-use crate::transfer::{PATIENCE, Transfers};
+use crate::transfer::{TIMEOUT, Transfers};
 use crate::uploads::Uploads;
 use crate::{Keys, address, chunks, home};
 
@@ -107,13 +107,13 @@ impl Gateway {
             };
             _ = socket.set_nodelay(true);
             // The kernel ends a connection whose caller takes nothing, which frees what was to be sent.
-            _ = set_tcp_user_timeout(&socket, PATIENCE.as_millis() as u32);
+            _ = set_tcp_user_timeout(&socket, TIMEOUT.as_millis() as u32);
             let (service, tls) = (self.service.clone(), self.settings.tls.clone());
             let Ok(watched) = socket.as_fd().try_clone_to_owned().map(Arc::new) else { continue };
             tokio::spawn(contained(async move {
                 let caller = Caller::at(&watched);
                 let Some(Tls(tls)) = tls else { return converse(socket, caller, service).await };
-                if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(socket)).await {
+                if let Ok(Ok(stream)) = timeout(TIMEOUT, tls.accept(socket)).await {
                     converse(stream, caller, service).await;
                 }
             }));
@@ -141,10 +141,10 @@ async fn converse(
         }
     });
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_headers(MAX_HEADERS);
+    http.timer(TokioTimer::new()).header_read_timeout(TIMEOUT).max_headers(MAX_HEADERS);
     match http.serve_connection(TokioIo::new(&mut stream), answer).await {
         // A lingering close. Many clients read a refusal only once they have sent their whole body, and a reset would hide it.
-        Ok(()) => _ = timeout(PATIENCE, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await,
+        Ok(()) => _ = timeout(TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await,
         Err(error) => tracing::debug!(%error, "a connection has failed"),
     }
 }

@@ -23,7 +23,7 @@ use crate::object::Object;
 use crate::panics::contained;
 
 /// How long a caller may send or take nothing.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The size of piece that the client stores without copying it.
 const PIECE_BYTES: usize = 4 << 20;
@@ -79,7 +79,7 @@ impl Transfers {
 
     async fn admit(&self, len: u64) -> S3Result<Room> {
         let pool = if len <= SHORT_BYTES { &self.short } else { &self.long };
-        timeout(PATIENCE, pool.take(self.uid, len.min(TRANSFER_BYTES)))
+        timeout(TIMEOUT, pool.take(self.uid, len.min(TRANSFER_BYTES)))
             .await
             .map_err(|_| s3_error!(SlowDown))
     }
@@ -144,7 +144,7 @@ impl Transfers {
         tokio::spawn(contained(async move {
             let mut all = stream::iter([Ok(first)]).chain(source).map_ok(|it| room.tie_to(it));
             while let Some(next) = all.next().await
-                && sender.send_timeout(next.map_err(io::Error::other), PATIENCE).await.is_ok()
+                && sender.send_timeout(next.map_err(io::Error::other), TIMEOUT).await.is_ok()
             {
             }
         }));
@@ -171,7 +171,7 @@ pub fn request_body(body: Option<StreamingBlob>) -> Source {
     let next = |body: Option<StreamingBlob>| async {
         let Some(mut body) = body else { return Ok(None) };
         let next =
-            timeout(PATIENCE, body.try_next()).await.map_err(|_| s3_error!(RequestTimeout))?;
+            timeout(TIMEOUT, body.try_next()).await.map_err(|_| s3_error!(RequestTimeout))?;
         // `s3s` does not export the types of these errors.
         let next = next.map_err(|error| match error.to_string() {
             why if why.contains("Sha256Mismatch") => {

@@ -33,7 +33,7 @@ const FIRST_ID: u32 = 500_000;
 const PORTS: std::ops::Range<u16> = 10_000..17_000;
 
 /// How long a call goes on trying. Hundreds of nodes start at once.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How the stand-ins of one process behave.
 #[derive(Debug, Clone)]
@@ -50,7 +50,7 @@ pub struct Behaviour {
 }
 
 async fn admin(deployment: &Deployment) -> Result<Client> {
-    Ok(Client::from_file(&ClusterFile::load(&deployment.cluster_file())?, None, PATIENCE).await?)
+    Ok(Client::from_file(&ClusterFile::load(&deployment.cluster_file())?, None, TIMEOUT).await?)
 }
 
 /// Adds `count` stand-ins to each region of a dev cluster, in new racks, and returns them.
@@ -116,5 +116,5 @@ async fn map_with(deployment: &Deployment, names: &[String]) -> Result<Arc<Clust
         }
         Ok(admin.map())
     };
-    tokio::time::timeout(PATIENCE, refreshing).await.context("not all of those are in the map")?
+    tokio::time::timeout(TIMEOUT, refreshing).await.context("not all of those are in the map")?
 }

@@ -18,7 +18,7 @@ use tidewater_protocol::{ClusterMap, DiskId, GroupId, NodeId, NodeKind, VolumeId
 use tokio::time::{Instant, sleep};
 
 use crate::table::SharedTable;
-use crate::{Behaviour, PATIENCE, blocks};
+use crate::{Behaviour, TIMEOUT, blocks};
 
 const DISK_BYTES: u64 = 20_000_000_000_000;
 
@@ -53,7 +53,7 @@ impl StandIn {
         behaviour: Behaviour,
     ) -> Result<Arc<StandIn>> {
         let node = &map.nodes[&id];
-        let settings = Settings::new(&credential, Some(map.region_name(node.region)), PATIENCE)?;
+        let settings = Settings::new(&credential, Some(map.region_name(node.region)), TIMEOUT)?;
         let client = Client::connect(Env::real(&credential)?, settings).await?;
         client.take_map(map.clone());
         let (address, started) = (node.address.clone(), Instant::now());

@@ -60,7 +60,7 @@ impl Storage {
         context: Context,
         WriteBlocks(calls): WriteBlocks,
     ) -> Answer<Outcomes> {
-        self.require_keeper(&context)?;
+        self.require_maintenance_worker(&context)?;
         let mut payload = context.payload;
         if batch_bytes(calls.iter().map(|call| call.block)) != Some(payload.len()) {
             return Ok(Err(BlockServiceError::Invalid));

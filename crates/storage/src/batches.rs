@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
 
 use crate::Urgency;
-use crate::node::DISK_PATIENCE;
+use crate::node::DISK_TIMEOUT;
 
 /// The most calls that users queue, and the most that nodes do. Others wait outside, in turn.
 const MAX_QUEUED_CALLS: usize = 64;
@@ -72,7 +72,7 @@ impl Batches {
             }
             outcomes.await.ok()
         };
-        let outcomes = timeout(DISK_PATIENCE, written).await.ok().flatten();
+        let outcomes = timeout(DISK_TIMEOUT, written).await.ok().flatten();
         outcomes.unwrap_or_else(|| vec![Err(BlockServiceError::Broken); count])
     }
 }

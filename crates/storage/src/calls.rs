@@ -26,7 +26,7 @@ const MAX_PROMPT_PAGES: usize = 256;
 const MAX_PROMPT_CHECK_BYTES: usize = 256 << 10;
 
 /// A read that has waited this long behind users is told to come back, before its caller takes it for lost.
-const ARM_PATIENCE: Duration = Duration::from_secs(20);
+const ARM_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What becomes of a block that is there already.
 #[derive(PartialEq, Eq)]
@@ -43,7 +43,7 @@ fn urgency(context: &Context, of_a_user: Urgency) -> Urgency {
 }
 
 impl Storage {
-    /// A router that answers the calls about blocks. The keeper adds its own to it.
+    /// A router that answers the calls about blocks. The maintenance worker adds its own to it.
     pub fn router(self: &Arc<Self>) -> Router {
         let (mut router, for_damage) = (Router::new(), self.clone());
         router
@@ -117,7 +117,7 @@ impl Storage {
             return Err(RpcError::Forbidden);
         }
         if existing == Existing::IsReplaced || proof.is_none() {
-            self.require_keeper(&context)?;
+            self.require_maintenance_worker(&context)?;
         }
         let urgency = if proof.is_some() { Urgency::Write } else { Urgency::Background };
         let data = context.payload;
@@ -152,7 +152,7 @@ impl Storage {
 
     /// Only the nodes of its own region may change what a disk holds, so that one machine in the wrong
     /// hands cannot destroy every copy.
-    pub(crate) fn require_keeper(&self, context: &Context) -> Result<(), RpcError> {
+    pub(crate) fn require_maintenance_worker(&self, context: &Context) -> Result<(), RpcError> {
         if context.role.keeps(self.region) { Ok(()) } else { Err(RpcError::Forbidden) }
     }
 
@@ -182,7 +182,7 @@ impl Storage {
     ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
         if call.block.is_valid() {
             let turn = self.yield_to_users(call.disk, call.block.span.block_bytes());
-            timeout(ARM_PATIENCE, turn).await.map_err(|_| RpcError::Busy)?;
+            timeout(ARM_TIMEOUT, turn).await.map_err(|_| RpcError::Busy)?;
         }
         self.read(context, call).await
     }
@@ -228,7 +228,7 @@ impl Storage {
     }
 
     async fn enforce(self: Arc<Self>, context: Context, call: EnforceEpoch) -> Answer<Epoch> {
-        self.require_keeper(&context)?;
+        self.require_maintenance_worker(&context)?;
         let work = move |disk: &Disk| disk.enforce(call.volume, call.epoch);
         Ok(self.on_disk(call.disk, Urgency::Background, work).await)
     }
@@ -239,7 +239,7 @@ impl Storage {
     }
 
     async fn erase(self: Arc<Self>, context: Context, call: EraseBlocks) -> Answer<()> {
-        self.require_keeper(&context)?;
+        self.require_maintenance_worker(&context)?;
         if call.blocks.len() > Listing::MAX_BLOCKS {
             return Err(RpcError::Malformed("too many blocks to erase at once".into()));
         }

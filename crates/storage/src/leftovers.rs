@@ -1,7 +1,7 @@
 //! Blocks that no chore will erase, and that should not have to wait for the sweep.
 //!
 //! A slow write, copy or repair can land after its block was erased.
-//! Being here is no decision: it only has the keeper ask the file's home.
+//! Being here is no decision: it only has the maintenance worker ask the file's home.
 
 use std::collections::{BTreeSet, VecDeque};
 

@@ -1,7 +1,7 @@
 //! The storage server: the calls that reach the disks of one node.
 //!
 //! It is deliberately simple. It knows no other node, no registry and no directory; whatever has to
-//! be decided about blocks is decided by writers, and by the keeper that runs beside it.
+//! be decided about blocks is decided by writers, and by the maintenance worker that runs beside it.
 
 mod arm;
 mod batch_calls;

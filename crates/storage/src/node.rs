@@ -30,16 +30,16 @@ use crate::suspects::Suspects;
 use crate::unsaved::UnsavedBlocks;
 
 /// How long work may wait for its turn and run. A disk that takes longer is as good as broken.
-pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const DISK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A disk that takes longer than this to say how full it is counts as failed, for now.
-const USAGE_PATIENCE: Duration = Duration::from_secs(1);
+const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The pause between two attempts to open a disk that fails. A guess.
 const REOPEN_PAUSE: Duration = Duration::from_secs(10);
 
 /// A node starts without the disks that take this much longer to open than the others. They join when they have. A guess.
-const START_PATIENCE: Duration = Duration::from_secs(15);
+const START_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Whom work is for. Each kind has its own turns at a disk, so that none queues behind another, and
 /// a disk that hangs holds only so many threads and buffers.
@@ -150,7 +150,7 @@ impl Storage {
         let open = |(slot, config)| storage.clone().open_disk(cluster, slot, config);
         let mut opening = FuturesUnordered::from_iter(disks.into_iter().enumerate().map(open));
         while !opening.is_empty() {
-            match timeout(START_PATIENCE, opening.select_next_some()).await {
+            match timeout(START_TIMEOUT, opening.select_next_some()).await {
                 Ok(opened) => opened?,
                 Err(_) if storage.drives().next().is_none() => {}
                 Err(_) => break,
@@ -242,7 +242,7 @@ impl Storage {
             };
             self.env.blocking(work).await
         };
-        timeout(DISK_PATIENCE, run).await.unwrap_or(Err(BlockServiceError::Broken))
+        timeout(DISK_TIMEOUT, run).await.unwrap_or(Err(BlockServiceError::Broken))
     }
 
     /// Waits until a spinning disk can spare the time to move so many bytes for a repair or a scrub.
@@ -316,7 +316,7 @@ impl Storage {
     pub async fn usage(&self) -> Vec<(DiskId, Usage)> {
         self.drives().for_each(|drive| drive.probes.start_if_due(&self.env, &drive.disk));
         let asking = self.disks().into_iter().map(|id| async move {
-            let usage = timeout(USAGE_PATIENCE, self.on_disk(id, Urgency::Health, Disk::usage));
+            let usage = timeout(USAGE_TIMEOUT, self.on_disk(id, Urgency::Health, Disk::usage));
             Some((id, usage.await.ok()?.ok()?))
         });
         join_all(asking).await.into_iter().flatten().collect()

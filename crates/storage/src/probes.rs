@@ -14,7 +14,7 @@ use tokio::time::Instant;
 /// The pause between two probes of a disk, and how long one may take. Guesses: the second is longer than
 /// a writer waits for a disk, and short beside the grace before a repair.
 const PERIOD: Duration = Duration::from_secs(5);
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy)]
 enum State {
@@ -49,7 +49,7 @@ impl Probes {
     /// Whether the device has taken so long that it counts as failed, until it answers in time.
     pub fn hangs(&self) -> bool {
         match *self.0.lock() {
-            State::Began(at) => at.elapsed() >= PATIENCE,
+            State::Began(at) => at.elapsed() >= TIMEOUT,
             State::Ended(_) => false,
             State::Late => true,
         }
@@ -64,7 +64,7 @@ async fn until_in_time<F: Future<Output = ()>>(
     loop {
         let began = Instant::now();
         probe().await;
-        if began.elapsed() < PATIENCE {
+        if began.elapsed() < TIMEOUT {
             break;
         }
         *state.lock() = State::Late;

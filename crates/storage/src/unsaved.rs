@@ -1,6 +1,6 @@
 //! Counting the room that unsaved uploads take, so that an operator can tell why a region is full.
 //!
-//! A storage node does not hear of a save. So it lists the long blocks that writers store, until the keeper has found
+//! A storage node does not hear of a save. So it lists the long blocks that writers store, until the maintenance worker has found
 //! their files saved or fenced. The count decides nothing.
 
 use std::collections::{BTreeMap, BTreeSet};

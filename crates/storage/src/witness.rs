@@ -15,10 +15,10 @@ use tokio::time::{sleep, timeout};
 use crate::{Storage, Urgency};
 
 /// How long the other disks are waited for once one has answered. A guess.
-const STRAGGLER_PATIENCE: Duration = Duration::from_secs(1);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long one disk may take over a tide mark before the next is tried too. A guess, above a sync.
-const TURN_PATIENCE: Duration = Duration::from_millis(100);
+const TURN_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Storage {
     pub(crate) async fn ask_witness(
@@ -63,7 +63,7 @@ impl Storage {
         disks.rotate_left(first);
         for disk in disks {
             started.push(self.on_disk(disk, Urgency::Background, add.clone()));
-            if let Ok(Some(Ok(()))) = timeout(TURN_PATIENCE, started.next()).await {
+            if let Ok(Some(Ok(()))) = timeout(TURN_TIMEOUT, started.next()).await {
                 return Ok(());
             }
         }
@@ -85,7 +85,7 @@ impl Storage {
         let started: FuturesUnordered<_> = self.disks().into_iter().map(start).collect();
         let mut done = started.filter_map(|result| std::future::ready(result.ok()));
         let mut results = vec![done.next().await.ok_or(RpcError::Busy)?];
-        results.extend(done.take_until(sleep(STRAGGLER_PATIENCE)).collect::<Vec<_>>().await);
+        results.extend(done.take_until(sleep(STRAGGLER_TIMEOUT)).collect::<Vec<_>>().await);
         Ok(results)
     }
 }

@@ -14,7 +14,7 @@ use tidewater_protocol::{FileId, NodeKind};
 use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
-use crate::stage::{MENDING_PATIENCE, Stage, used_bytes};
+use crate::stage::{MENDING_TIMEOUT, Stage, used_bytes};
 use crate::verdict::Promise;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -133,7 +133,7 @@ impl Stage {
         what: &'static str,
         condition: impl AsyncFn() -> Result<(), E>,
     ) -> bool {
-        let end = Instant::now() + MENDING_PATIENCE;
+        let end = Instant::now() + MENDING_TIMEOUT;
         loop {
             let verdict = condition().await;
             let holds = verdict.is_ok();

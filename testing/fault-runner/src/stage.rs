@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::verdict::{Findings, Promise};
 
 /// How long repair, or scrubbing after the last fault, may take on a small and busy machine.
-pub const MENDING_PATIENCE: Duration = Duration::from_secs(300);
+pub const MENDING_TIMEOUT: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const OBSERVER_TIMEOUT: Duration = Duration::from_secs(60);
 const LAST_LINES: usize = 5;
@@ -114,7 +114,7 @@ impl Stage {
 
     /// Waits until no volume lacks a disk.
     pub async fn until_repaired(&self) -> Result<()> {
-        let end = Instant::now() + MENDING_PATIENCE;
+        let end = Instant::now() + MENDING_TIMEOUT;
         loop {
             let storage = self.observer.status().await.map(|it| it.storage).unwrap_or_default();
             if !storage.is_empty() && storage.iter().all(|it| it.degraded_volumes == 0) {
@@ -127,7 +127,7 @@ impl Stage {
 
     /// Checks every block in every region. Planted damage to blocks has some time to be scrubbed away, and no other.
     pub async fn check_contents(&self) -> Result<()> {
-        let (file, end) = (self.dev.cluster_file()?, Instant::now() + MENDING_PATIENCE);
+        let (file, end) = (self.dev.cluster_file()?, Instant::now() + MENDING_TIMEOUT);
         for region in &REGIONS[..file.regions.len()] {
             let client = Client::from_file(&file, Some(region), OBSERVER_TIMEOUT).await?;
             client.sync_contents().await.with_context(|| format!("{region} does not catch up"))?;

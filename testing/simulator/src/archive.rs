@@ -11,7 +11,7 @@ use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{FileId, NodeKind, RegionId};
 
 use crate::check::Violation;
-use crate::cluster::{Caller, Cluster, Node, PATIENCE};
+use crate::cluster::{Caller, Cluster, Node, TIMEOUT};
 use crate::history::{Data, Op};
 use crate::sim::{Files, World};
 
@@ -84,7 +84,7 @@ impl Saved {
             let lacking = cluster.map().region_ids().find(lacks);
             lacking.map_or(Ok(()), |region| Err(format!("region {region} lacks {}", self.path)))
         };
-        cluster.world.until(PATIENCE, is_everywhere).await
+        cluster.world.until(TIMEOUT, is_everywhere).await
     }
 }
 

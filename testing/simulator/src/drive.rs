@@ -11,7 +11,7 @@ use tidewater_protocol::{self as protocol, FsError, NodeKind, Time};
 use crate::history::{Answer, Data, Kind, Op, Outcome, Stat};
 
 /// Enough to connect to a node in another region and ask it.
-const CLOCK_PATIENCE: Duration = Duration::from_millis(1500);
+const CLOCK_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Makes one call. Nothing if it is a write that was told of an overload, which its caller must judge.
 ///
@@ -105,7 +105,7 @@ async fn has_passed(client: &Client, time: Time) -> bool {
     let map = client.map();
     let nodes = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
     let clocks = nodes.map(async |(&id, node)| {
-        client.peers().node(id, &node.address).call_within(CLOCK_PATIENCE, &ReadClock).await
+        client.peers().node(id, &node.address).call_within(CLOCK_TIMEOUT, &ReadClock).await
     });
     join_all(clocks).await.into_iter().flatten().any(|clock| clock.time > time)
 }

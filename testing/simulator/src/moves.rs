@@ -11,13 +11,13 @@ use crate::check::Violation;
 use crate::cluster::Cluster;
 
 /// The command's default timeout.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// An operator's command on a new machine in `region`.
 pub fn operator(cluster: &Cluster, region: RegionId) -> Operator {
     let name = format!("operator-{}", cluster.world.machines().len());
     let machine = cluster.world.add_machine(&name, region);
-    Operator::new(machine.boot(Role::Admin, drop), cluster.map(), PATIENCE)
+    Operator::new(machine.boot(Role::Admin, drop), cluster.map(), TIMEOUT)
 }
 
 /// Moves the primary to `region`, which must succeed.

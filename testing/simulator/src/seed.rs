@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::archive::Archive;
 use crate::check::Violation;
-use crate::cluster::{Cluster, PATIENCE, Shape};
+use crate::cluster::{Cluster, Shape, TIMEOUT};
 use crate::faults::{Accident, Fault, Lone, Nemesis, SHORT_CARE, SHORT_RETENTION};
 use crate::history::{Data, Outcome, Record};
 use crate::sharing;
@@ -327,7 +327,7 @@ impl Load {
             mix,
             clients: world.draw(3..=6),
             think_ms: world.pick(&[20, 100, 300]),
-            timeout: world.pick(&[Duration::from_millis(700), Duration::from_secs(3), PATIENCE]),
+            timeout: world.pick(&[Duration::from_millis(700), Duration::from_secs(3), TIMEOUT]),
         }
     }
 
@@ -373,7 +373,7 @@ impl Race<'_> {
             let (user, op) = self.workload.borrow_mut().draw();
             let is_patient = self.unknowns.get() >= MAX_IMPATIENT_UNKNOWNS;
             let record = caller
-                .call_as(user, op, if is_patient { PATIENCE } else { self.load.timeout })
+                .call_as(user, op, if is_patient { TIMEOUT } else { self.load.timeout })
                 .await;
             if record.ended - record.began > LONGEST_CALL {
                 return Err(Violation(format!("a call was stuck:\n  {record}")));

@@ -20,17 +20,17 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4) as c:
             "--disk",
             f"../data/{name}/disk:1GiB",
         ]
-        patience = 100 if os.environ.get("CONTROL") else 0.02
+        timeout = 100 if os.environ.get("CONTROL") else 0.02
         # Each run gets a little further than the one before, until one ends by itself.
         while True:
             run = subprocess.Popen([BINARY, *add], env=c.env("west"), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
             try:
-                run.wait(patience)
+                run.wait(timeout)
                 break
             except subprocess.TimeoutExpired:
                 run.send_signal(signal.SIGTERM)
                 run.wait()
-                patience += 0.02
+                timeout += 0.02
         promise(
             (c.dir / "nodes" / f"{name}.toml").exists(),
             f"run again, it exits with {run.returncode} ({run.stderr.read().decode().strip()}), and {name} has no file to start it with",

@@ -12,13 +12,13 @@ from rig import BINARY, Cluster, promise
 with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 4) as c:
 
     def admin(*words, region="west"):
-        command, patience = [BINARY, "admin", *map(str, words)], 0.02
+        command, timeout = [BINARY, "admin", *map(str, words)], 0.02
         while True:
             try:
-                done = subprocess.run(command, env=c.env(region), capture_output=True, timeout=patience)
+                done = subprocess.run(command, env=c.env(region), capture_output=True, timeout=timeout)
                 break
             except subprocess.TimeoutExpired:
-                patience = patience * 1.2 + 0.01
+                timeout = timeout * 1.2 + 0.01
         promise(done.returncode == 0, f"{words}, run again after a kill: {done.stderr}")
         done = c.attempt("admin", *words, region=region)
         promise(done.returncode == 0, f"{words}, run again after its last step: {done.stderr}")

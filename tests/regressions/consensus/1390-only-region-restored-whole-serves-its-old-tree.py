@@ -16,7 +16,7 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4) as c:
         c.back_up(name)
     c.start(*VOTERS)
     c.run("put", "-", "/saved", data=bytes(100_000))
-    time.sleep(10)  # Storage nodes hear of the reboot's leap in the background.
+    time.sleep(10)  # Storage nodes hear of the reboot's term jump in the background.
     c.power_off(*VOTERS)
     for name in VOTERS:
         c.restore(name)

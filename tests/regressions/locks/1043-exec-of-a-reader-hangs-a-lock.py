@@ -12,7 +12,7 @@ copies = [os.dup(fd) for _ in range(900)]
 fcntl.lockf(fd, fcntl.LOCK_SH), print(flush=True)
 input()
 os.execvp("true", ["true"])"""
-# It is refused if the reader outlasts the grant's patience, and then opens the file again.
+# It is refused if the reader outlasts the grant's timeout, and then opens the file again.
 LOCKER = """import fcntl, sys
 file = open(sys.argv[1]); print(flush=True); input(); print(flush=True)
 try:

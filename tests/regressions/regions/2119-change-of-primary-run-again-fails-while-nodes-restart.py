@@ -18,15 +18,15 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 16) as c:
         )
         runs = [start()]
         # One more is started whenever the last has had a moment, and the one before is killed.
-        patience = 100 if os.environ.get("CONTROL") else 0.05
+        timeout = 100 if os.environ.get("CONTROL") else 0.05
         while True:
             try:
-                said = runs[-1].communicate(timeout=patience)[1]
+                said = runs[-1].communicate(timeout=timeout)[1]
                 break
             except subprocess.TimeoutExpired:
                 runs[-1].kill()
                 runs[-1].communicate()
                 runs.append(start())
-                patience += 0.03
+                timeout += 0.03
         promise(runs[-1].returncode == 0, f"run again in move {n}, it exits with {runs[-1].returncode}: {said.strip()}")
         time.sleep(0.5)

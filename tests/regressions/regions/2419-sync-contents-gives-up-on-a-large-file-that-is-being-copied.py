@@ -16,8 +16,8 @@ from rig import Cluster, given, promise, within
 
 CONTROL = os.environ.get("CONTROL") == "1"
 SLOWED_SECONDS = 60
-# The timeout, and the patience of a wait that has seen progress and so has lasted longer than `SHORT_WAIT`.
-TIMEOUT, PATIENCE, SHORT_WAIT = 2, 15, 10
+# The timeout, and the longer one of a wait that has seen progress and so has lasted longer than `SHORT_WAIT`.
+TIMEOUT, LONG_TIMEOUT, SHORT_WAIT = 2, 15, 10
 # A command decides a moment before it is seen to end.
 MOMENT = 0.5
 
@@ -63,11 +63,11 @@ with Cluster("--regions", 2, "--storage-nodes", 6, "--shards", 4, "--rtt", 150, 
             ended = time.monotonic()
             if done.returncode == 0:
                 break
-            patience = TIMEOUT if ended - began < SHORT_WAIT else PATIENCE - 3
-            arrived = arrived_between(max(began, ended - patience), ended - MOMENT)
+            time_limit = TIMEOUT if ended - began < SHORT_WAIT else LONG_TIMEOUT - 3
+            arrived = arrived_between(max(began, ended - time_limit), ended - MOMENT)
             promise(
                 done.returncode == 75 and arrived <= 20 and ended < deadline,
-                f"it exited with {done.returncode} after {ended - began:.0f} s ({done.stderr.decode().strip()}), and west stored {arrived} MiB of the file in the last {patience} s",
+                f"it exited with {done.returncode} after {ended - began:.0f} s ({done.stderr.decode().strip()}), and west stored {arrived} MiB of the file in the last {time_limit} s",
             )
     finally:
         is_over.set()

@@ -1,7 +1,7 @@
 """Owed (P10, P6b): every saved file is copied to every other region with no command, and one cut link costs no more than a dead node.
 
 The link between one metadata node and one storage node of the west is cut. That replica of the registry calls the storage node silent, and
-the keepers that follow it no longer call that node, though they reach it. The leader hears it, and so replaces no disk. Their copies are
+the maintenance workers that follow it no longer call that node, though they reach it. The leader hears it, and so replaces no disk. Their copies are
 never completed, and `sync --contents` fails while the cut lasts.
 
 CONTROL=1 kills the metadata node instead.

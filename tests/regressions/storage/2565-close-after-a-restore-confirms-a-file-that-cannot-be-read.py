@@ -73,6 +73,6 @@ with Cluster("--regions", 1, "--storage-nodes", 5, "--shards", 2) as c:
     print("put exits with", writer.returncode)
     given(writer.returncode == 0 or not CONTROL, "the file was not saved")
     if writer.returncode == 0:
-        read = c.attempt("cat", "/result", "--timeout", os.environ.get("PATIENCE", "15s"))
+        read = c.attempt("cat", "/result", "--timeout", os.environ.get("TIMEOUT", "15s"))
         print(read.stderr.decode() + c.run("status").decode().splitlines()[0])
         promise(read.stdout == data, "a file that was saved after the restore cannot be read")

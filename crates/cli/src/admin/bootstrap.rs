@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tidewater_protocol::{NodeKind, node};
 use tokio::time::{Instant, sleep};
 
-use super::{CALL_PATIENCE, Cluster, POLL_PERIOD};
+use super::{CALL_TIMEOUT, Cluster, POLL_PERIOD};
 use crate::exit::Exit;
 use crate::output::some_of;
 
@@ -28,7 +28,7 @@ impl Bootstrap {
             // A node that is down or restarts is told in a later round.
             let told = map.nodes_in(map.primary, NodeKind::Meta).map(async |(id, it)| {
                 let peer = client.peers().node(id, &it.address);
-                peer.call_within(CALL_PATIENCE, &node::Bootstrap).await
+                peer.call_within(CALL_TIMEOUT, &node::Bootstrap).await
             });
             join_all(told).await;
             let status = client.status().await?;

@@ -19,8 +19,8 @@ use crate::exit::Exit;
 use crate::output::{self, or_dash};
 
 /// How long a node has to store a revocation, and the registry to put it into the map. Guesses, far above a sync and an election.
-const NODE_PATIENCE: Duration = Duration::from_secs(5);
-const MAP_PATIENCE: Duration = Duration::from_secs(10);
+const NODE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// List the credentials that were issued from this directory, and all that are revoked
 #[derive(Clone, clap::Args)]
@@ -140,7 +140,7 @@ impl Revoke {
                 sleep(POLL_PERIOD / 5).await;
             }
         };
-        drop(timeout(MAP_PATIENCE.min(cluster.options.timeout), is_in_map).await);
+        drop(timeout(MAP_TIMEOUT.min(cluster.options.timeout), is_in_map).await);
         output::lines([match silent.join(", ") {
             names if names.is_empty() => "Revoked, on every node.".into(),
             names => format!(
@@ -200,7 +200,7 @@ impl Revoke {
 async fn hand_over(node: Peer, records: &[Revocation]) -> Result<BTreeSet<Serial>, RpcError> {
     let mut refused = BTreeSet::new();
     for batch in records.chunks(node::Revoke::MAX_RECORDS) {
-        refused.extend(node.call_within(NODE_PATIENCE, &node::Revoke(batch.into())).await?);
+        refused.extend(node.call_within(NODE_TIMEOUT, &node::Revoke(batch.into())).await?);
     }
     Ok(refused)
 }

@@ -16,12 +16,12 @@ use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{ClusterMap, DiskId, GroupId, NodeKind, RegionId};
 use tokio::time::{Instant, sleep};
 
-use super::{CALL_PATIENCE, Cluster, POLL_PERIOD, node_named, require_not_lost, wait};
+use super::{CALL_TIMEOUT, Cluster, POLL_PERIOD, node_named, require_not_lost, wait};
 use crate::exit::Exit;
 use crate::output::{self, count};
 
 /// How long a running node gets to report its disks, before it is taken to have none. A guess.
-const REPORT_PATIENCE: Duration = Duration::from_secs(30);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// List every disk, how full it is, and whether it answers
 #[derive(Clone, clap::Args)]
@@ -117,7 +117,7 @@ impl AcceptDisks {
         for name in &self.nodes {
             let node = node_named(&map, name)?;
             let peer = cluster.client.peers().node(node, &map.nodes[&node].address);
-            let vitals = peer.call_within(CALL_PATIENCE, &Vitals).await;
+            let vitals = peer.call_within(CALL_TIMEOUT, &Vitals).await;
             let vitals =
                 vitals.map_err(|failure| Exit::retry_later(format!("{name}: {failure}")))?;
             let RoleStats::Storage { disks, .. } = vitals.duties else {
@@ -306,9 +306,9 @@ impl Cluster<'_> {
                 None if accepted.is_empty() => {
                     bail!(Exit::no(format!("there is no storage node or disk {what}")))
                 }
-                Some((&id, node)) if disks.is_empty() && asked.elapsed() < REPORT_PATIENCE => {
+                Some((&id, node)) if disks.is_empty() && asked.elapsed() < REPORT_TIMEOUT => {
                     let peer = self.client.peers().node(id, &node.address);
-                    if peer.call_within(CALL_PATIENCE, &Vitals).await.is_err() {
+                    if peer.call_within(CALL_TIMEOUT, &Vitals).await.is_err() {
                         return Ok(accepted);
                     }
                     sleep(POLL_PERIOD).await;

@@ -5,7 +5,7 @@ use tidewater_client::upgrade::{Obstacle, Servers};
 use tidewater_protocol::{ClusterMap, NodeId};
 use tokio::time::{sleep, timeout};
 
-use super::{CALL_PATIENCE, Cluster, POLL_PERIOD};
+use super::{CALL_TIMEOUT, Cluster, POLL_PERIOD};
 use crate::exit::Exit;
 use crate::output::{self, some_of};
 
@@ -34,7 +34,7 @@ impl Finalize {
                 sleep(POLL_PERIOD / 5).await;
             }
         };
-        _ = timeout(CALL_PATIENCE, spread).await;
+        _ = timeout(CALL_TIMEOUT, spread).await;
         output::lines([format!("Finalized: the cluster is at {level}.")])
     }
 }

@@ -22,7 +22,7 @@ use crate::times::rfc3339;
 const FILES_AT_ONCE: usize = 32;
 
 /// A version that gives no bytes for this long counts as unreadable. A guess, well above a fetch from another continent.
-const READ_PATIENCE: Duration = Duration::from_secs(3);
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// List the files whose bytes are in no region, or only in one that is lost, or that a restore has left unreadable
 ///
@@ -246,7 +246,7 @@ impl<'a> Past<'a> {
     ) -> Result<Option<Timed<Place>>> {
         // By when they ended. A move ends two: the file under its old name, and the one that it replaces.
         let mut earlier = BTreeSet::from_iter(self.before(place, since, file));
-        // A read that fails takes all its patience, so none is tried that is known to fail.
+        // A read that fails takes its whole timeout, so none is tried that is known to fail.
         let (mut measured, mut readable) = (None, 0);
         while let Some((until, place)) = earlier.pop_last() {
             let past = self.client.at(until.previous());
@@ -292,7 +292,7 @@ impl<'a> Past<'a> {
 
 async fn is_readable(client: &Client, found: Timed<Found>) -> bool {
     let read = async {
-        let mut reader = client.with_timeout(READ_PATIENCE).open_found(found).await?;
+        let mut reader = client.with_timeout(READ_TIMEOUT).open_found(found).await?;
         while reader.read().await?.is_some() {}
         Ok::<_, Error>(())
     };

@@ -30,7 +30,7 @@ use crate::options::Options;
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 
 /// How long one node gets to answer, on any continent.
-const CALL_PATIENCE: Duration = Duration::from_secs(3);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How often a command starts, if each time the map is changed under it.
 const MAX_STARTS: usize = 5;
@@ -184,7 +184,7 @@ impl Cluster<'_> {
         let map = self.client.map();
         let asked = map.nodes.iter().map(async |(&id, node)| {
             let peer = self.client.peers().node(id, &node.address);
-            (node.name.clone(), peer.call_within(CALL_PATIENCE, &ListRevoked).await.ok())
+            (node.name.clone(), peer.call_within(CALL_TIMEOUT, &ListRevoked).await.ok())
         });
         join_all(asked).await
     }

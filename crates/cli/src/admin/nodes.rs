@@ -27,7 +27,7 @@ const FIRST_ADDED_ID: u32 = 100_000;
 
 /// How long `remove` waits to learn whether a node is needed. A guess at ample time for an election, or for a
 /// disk to look at its volumes and send a heartbeat.
-const DOUBT_PATIENCE: Duration = Duration::from_secs(10);
+const DOUBT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// With fewer voters, a group stops when one is lost.
 const MIN_VOTERS: usize = 3;
@@ -393,7 +393,7 @@ impl Cluster<'_> {
             found => found?,
         };
         require_not_lost(&map, name, map.nodes[&id].region)?;
-        let deadline = Instant::now() + DOUBT_PATIENCE.min(self.options.timeout);
+        let deadline = Instant::now() + DOUBT_TIMEOUT.min(self.options.timeout);
         while let Some(found) = self.use_of(&map, id).await? {
             match found {
                 Use::Unknown(_) if Instant::now() < deadline => sleep(POLL_PERIOD).await,

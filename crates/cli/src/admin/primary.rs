@@ -11,14 +11,14 @@ use tidewater_protocol::node::Hello;
 use tidewater_protocol::transition::{self, EpochRecord};
 use tokio::time::{Instant, sleep};
 
-use super::{CALL_PATIENCE, Cluster, POLL_PERIOD, region_named, update_files};
+use super::{CALL_TIMEOUT, Cluster, POLL_PERIOD, region_named, update_files};
 use crate::exit::Exit;
 use crate::options::Options;
 use crate::output;
 use crate::times::rfc3339;
 
 /// For how long a promotion that is not possible may yet become so. Nodes notice a lost primary in under a second.
-const FORESIGHT_PATIENCE: Duration = Duration::from_secs(10);
+const FORESIGHT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Make another region the primary, losing nothing
 ///
@@ -81,8 +81,8 @@ impl Promote {
             accepts_damage: self.accept_damage,
         };
         let before = operator.map().clone();
-        let patience = FORESIGHT_PATIENCE.min(options.timeout);
-        let foreseen = operator.foresee(&promotion, patience).await.map_err(Exit::no)?;
+        let timeout = FORESIGHT_TIMEOUT.min(options.timeout);
+        let foreseen = operator.foresee(&promotion, timeout).await.map_err(Exit::no)?;
         if let Some(EpochRecord { endings, map }) = foreseen
             && let Some(ending) = endings.last()
         {
@@ -136,7 +136,7 @@ impl GoAlone {
                 client
                     .peers()
                     .node(id, &map.nodes[&id].address)
-                    .call_within(CALL_PATIENCE, &transition::GoAlone)
+                    .call_within(CALL_TIMEOUT, &transition::GoAlone)
             };
             if join_all(set.iter().map(tell)).await.iter().flatten().count() <= set.len() / 2 {
                 bail!(Exit::no(format!(

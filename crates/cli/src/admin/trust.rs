@@ -6,7 +6,7 @@ use tidewater_protocol::node::{MarkFound, SetTrust, Trust};
 use tidewater_protocol::{ClusterMap, NodeId, NodeKind};
 use tokio::time::{Instant, sleep};
 
-use super::{CALL_PATIENCE, Cluster, POLL_PERIOD};
+use super::{CALL_TIMEOUT, Cluster, POLL_PERIOD};
 use crate::exit::Exit;
 use crate::output::{self, some_of};
 
@@ -49,7 +49,7 @@ async fn tell_all(cluster: &Cluster<'_>, map: &ClusterMap, is_on: bool) -> Resul
     let nodes = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
     let calls = nodes.map(async |(&id, node)| {
         let peer = client.peers().node(id, &node.address);
-        let stored = peer.call_within(CALL_PATIENCE, &SetTrust(trust)).await;
+        let stored = peer.call_within(CALL_TIMEOUT, &SetTrust(trust)).await;
         (stored != Ok(trust)).then(|| node.name.clone())
     });
     Ok(join_all(calls).await.into_iter().flatten().collect())

@@ -544,7 +544,7 @@ impl Importer {
     }
 }
 
-/// Saves as the next version of the `predecessor`, or as its heir if that is a hard link, which has no next version.
+/// Saves as the next version of the `predecessor`, or as its successor if that is a hard link, which has no next version.
 async fn finish(mut writer: Writer, predecessor: Option<&File>) -> Result<(), Error> {
     if let Some(copy) = predecessor {
         let onto = match copy.link {

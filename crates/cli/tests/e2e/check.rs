@@ -12,7 +12,7 @@ use tidewater_protocol::{
     Access, Call, Contents, CoordinatorEpoch, Entry, File, GroupId, NodeId, Role, ShardId, TxnId,
 };
 
-use crate::harness::{Cluster, PATIENCE, noise};
+use crate::harness::{Cluster, TIMEOUT, noise};
 
 /// The kinds of the problems that `check` with those arguments reports.
 #[track_caller]
@@ -35,8 +35,8 @@ struct Rogue<'a> {
 impl Rogue<'_> {
     fn of(cluster: &Cluster) -> Rogue<'_> {
         let file = cluster.dev.deployment().issue(&Role::Meta(NodeId(99)), "vandal", None).unwrap();
-        let client = cluster.block_on(Client::from_file(&file, None, PATIENCE)).unwrap();
-        Rogue { cluster, client, txn: TxnId { reign: CoordinatorEpoch(u64::MAX), number: 0 } }
+        let client = cluster.block_on(Client::from_file(&file, None, TIMEOUT)).unwrap();
+        Rogue { cluster, client, txn: TxnId { leadership: CoordinatorEpoch(u64::MAX), number: 0 } }
     }
 
     fn entry(&self, path: &str) -> Entry {
@@ -56,7 +56,7 @@ impl Rogue<'_> {
     fn step(&self, prepares: Vec<Prepare>, settles: Vec<Settle>) -> Option<Time> {
         let steps = Steps {
             shard: ShardId(0),
-            reign: self.txn.reign,
+            leadership: self.txn.leadership,
             number: 0,
             settles,
             sweep: None,
@@ -103,11 +103,11 @@ impl Rogue<'_> {
 /// Leaves an intent on shard 0 that the coordinator's present leader knows nothing of.
 pub fn strand_an_intent(cluster: &Cluster) {
     let mut rogue = Rogue::of(cluster);
-    // A reign is an index in the coordinator's log. This one is later than any yet, but not than the next.
+    // A leadership is an index in the coordinator's log. This one is later than any yet, but not than the next.
     cluster.ok("mkdir /moves-the-log");
     let status = cluster.block_on(rogue.client.status()).unwrap();
     let last = status.replicas(GroupId::Coordinator).map(|it| it.log.applied.1).max();
-    rogue.txn.reign = CoordinatorEpoch(last.unwrap());
+    rogue.txn.leadership = CoordinatorEpoch(last.unwrap());
     rogue.prepare();
 }
 

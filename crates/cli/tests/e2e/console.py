@@ -12,7 +12,7 @@ from playwright.sync_api import expect, sync_playwright
 
 URL, PROGRAM, CLUSTER = sys.argv[1:]
 ORIGIN, TOKEN = URL.split("#token=")
-PATIENCE_S = 120
+TIMEOUT_S = 120
 
 # Each name, and how it must be shown.
 HOSTILE = {
@@ -60,7 +60,7 @@ def load_shows_on_its_shard(page):
     page.goto(f"{ORIGIN}#directory?path=/jobs")
     shard = page.get_by_text("on shard").inner_text().split()[-1]
     page.get_by_role("link", name="Overview").click()
-    busiest, deadline = page.get_by_text(f"The busiest is shard {shard},"), time.monotonic() + PATIENCE_S
+    busiest, deadline = page.get_by_text(f"The busiest is shard {shard},"), time.monotonic() + TIMEOUT_S
     rate = page.get_by_role("row").filter(has_text="Listings").locator("b").first
     while not busiest.is_visible() or rate.inner_text() == "0":
         assert time.monotonic() < deadline, "the load never showed"
@@ -144,8 +144,8 @@ def lost_nodes_change_the_verdict(page):
 
 with sync_playwright() as playwright:
     page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
-    page.set_default_timeout(PATIENCE_S * 1000)
-    expect.set_options(timeout=PATIENCE_S * 1000)
+    page.set_default_timeout(TIMEOUT_S * 1000)
+    expect.set_options(timeout=TIMEOUT_S * 1000)
     mishaps = []
     page.on("dialog", lambda dialog: (mishaps.append(dialog.message), dialog.dismiss()))
     page.on("pageerror", lambda error: mishaps.append(error))

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, PATIENCE, PROGRAM, command, run};
+use crate::harness::{Cluster, PROGRAM, TIMEOUT, command, run};
 
 const ETC: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../etc");
 
@@ -161,7 +161,7 @@ fn a_node_tells_systemd_once_it_listens() {
     let cluster = Cluster::up("--regions 1 --meta-nodes 1 --storage-nodes 0 --shards 2");
     cluster.kill("east-meta-1");
     let systemd = UnixDatagram::bind(cluster.local("notify")).unwrap();
-    systemd.set_read_timeout(Some(PATIENCE)).unwrap();
+    systemd.set_read_timeout(Some(TIMEOUT)).unwrap();
     let mut start = cluster.command("dev start tw east-meta-1");
     start.env("NOTIFY_SOCKET", cluster.local("notify"));
     assert_eq!(run(start, &[]).code, Some(0));

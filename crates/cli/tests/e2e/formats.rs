@@ -14,7 +14,7 @@ use tidewater_formats::directory;
 use tidewater_protocol::Entry;
 use tidewater_protocol::format::{DISK_FORMAT, Level, METADATA_FORMAT, WIRE};
 
-use crate::harness::{Cluster, PATIENCE, command, eventually, noise, run};
+use crate::harness::{Cluster, TIMEOUT, command, eventually, noise, run};
 
 /// Six storage nodes and one metadata node, which was shut down.
 const ONE_REGION: &str = "one-region.metadata-13.tar.gz";
@@ -243,7 +243,7 @@ fn check_spool(cluster: &Cluster) {
     // A spool belongs to a user with exactly its groups. This drops all further groups.
     let mut mount = cluster.command("--region north mount mnt --spool spool");
     let mut mount = mount.uid(0).gid(0).stdout(Stdio::null()).spawn().unwrap();
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while pending() > 0 && Instant::now() < deadline {
         std::thread::sleep(Duration::from_millis(100));
     }

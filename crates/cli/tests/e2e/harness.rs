@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 
 /// Long enough for anything that is going to happen, even on a small and busy machine.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 const CORES_PER_CLUSTER: usize = 2;
 const LOG_LINES_ON_FAILURE: usize = 15;
@@ -143,7 +143,7 @@ impl Cluster {
     /// A client of the library, with the admin's credential.
     pub fn client(&self, region: &str) -> Client {
         let file = self.dev.cluster_file().unwrap();
-        self.block_on(Client::from_file(&file, Some(region), PATIENCE)).unwrap()
+        self.block_on(Client::from_file(&file, Some(region), TIMEOUT)).unwrap()
     }
 
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
@@ -211,7 +211,7 @@ pub fn search_path() -> String {
 /// Waits until `condition` holds.
 #[track_caller]
 pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !condition() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(50));

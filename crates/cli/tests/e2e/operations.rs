@@ -11,7 +11,7 @@ use regex::Regex;
 
 use crate::admin::under_load;
 use crate::check::strand_an_intent;
-use crate::harness::{Cluster, PATIENCE, PROGRAM, noise, run};
+use crate::harness::{Cluster, PROGRAM, TIMEOUT, noise, run};
 
 const PAGE: &str = include_str!("../../../../docs/operations.md");
 
@@ -27,7 +27,7 @@ const PRELUDE: &str = r#"
 set -a
 [ ! -f variables ] || source variables
 trap 'export -p > variables' EXIT
-tidewater() { timeout "$PATIENCE_S" "$PROGRAM" "$@"; }
+tidewater() { timeout "$TIMEOUT_S" "$PROGRAM" "$@"; }
 systemctl() {
   local unit verb=$1
   for unit in "$@"; do
@@ -100,7 +100,7 @@ fn take(cluster: &Cluster, command: &str, shown: &[&str]) {
     if command == "# strand an intent" {
         return strand_an_intent(cluster);
     }
-    let (expected, deadline) = (pattern(shown), Instant::now() + PATIENCE);
+    let (expected, deadline) = (pattern(shown), Instant::now() + TIMEOUT);
     let should_fail = shown.iter().any(|line| line.starts_with("tidewater: "));
     let is_polled = POLLED.iter().any(|it| command.starts_with(it));
     loop {
@@ -119,7 +119,7 @@ fn take(cluster: &Cluster, command: &str, shown: &[&str]) {
 fn bash(cluster: &Cluster, command: &str) -> (bool, String) {
     let mut bash = Command::new("bash");
     bash.arg("-c").arg(format!("{PRELUDE}{command}")).current_dir(cluster.local(""));
-    bash.env("PROGRAM", PROGRAM).env("PATIENCE_S", PATIENCE.as_secs().to_string());
+    bash.env("PROGRAM", PROGRAM).env("TIMEOUT_S", TIMEOUT.as_secs().to_string());
     bash.env("TIDEWATER_CLUSTER", "tw/cluster.toml").env_remove("TIDEWATER_REGION");
     let ended = run(bash, &[]);
     (ended.code != Some(0), format!("{}{}", String::from_utf8_lossy(&ended.stdout), ended.stderr))

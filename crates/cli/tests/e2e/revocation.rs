@@ -10,7 +10,7 @@ use tidewater_protocol::node::{Hello, ListRevoked, Revoke, SetMap};
 use tidewater_protocol::{ClusterMap, GroupId, RpcError};
 use tokio::sync::mpsc;
 
-use crate::harness::{Cluster, PATIENCE, eventually};
+use crate::harness::{Cluster, TIMEOUT, eventually};
 
 fn issue(cluster: &Cluster, role: &str, name: &str) -> ClusterFile {
     cluster.ok(&format!("issue tw {role} {name}"));
@@ -24,7 +24,7 @@ fn peer(cluster: &Cluster, file: &ClusterFile, address: &str) -> Peer {
 
 /// Calls until the node either answers or refuses the credential, and says whether it was as revoked.
 fn is_refused(cluster: &Cluster, peer: &Peer) -> bool {
-    let deadline = std::time::Instant::now() + PATIENCE;
+    let deadline = std::time::Instant::now() + TIMEOUT;
     loop {
         match cluster.block_on(async { peer.call(&ListRevoked).await }) {
             Ok(_) => return false,
@@ -56,7 +56,7 @@ fn a_revocation_closes_connections_in_every_region_and_outlasts_restarts() {
     let open = running.map(|node| [&thief, &honest].map(|it| peer(&cluster, it, &node.address)));
     let open: Vec<_> = open.collect();
     assert!(open.iter().flatten().all(|peer| !is_refused(&cluster, peer)));
-    let client = cluster.block_on(Client::from_file(&thief, Some("west"), PATIENCE)).unwrap();
+    let client = cluster.block_on(Client::from_file(&thief, Some("west"), TIMEOUT)).unwrap();
 
     let said = cluster.ok("admin revoke thief");
     assert!(away.iter().all(|name| said.contains(name)), "{said}");

@@ -7,12 +7,12 @@ use tidewater_protocol::node::SetMap;
 use tidewater_protocol::upkeep::Chores;
 use tidewater_protocol::{GroupId, Role, RpcError};
 
-use crate::harness::{Cluster, PATIENCE};
+use crate::harness::{Cluster, TIMEOUT};
 
 fn client_for(cluster: &Cluster, role: &str) -> Client {
     cluster.ok(&format!("issue tw {role} {role}.toml"));
     let file = ClusterFile::load(&cluster.local(&format!("{role}.toml"))).unwrap();
-    cluster.block_on(Client::from_file(&file, None, PATIENCE)).unwrap()
+    cluster.block_on(Client::from_file(&file, None, TIMEOUT)).unwrap()
 }
 
 #[test]

@@ -61,7 +61,7 @@ impl BlockError {
 
 /// How long to wait for disks.
 #[derive(Clone, Copy)]
-pub(super) struct Patience {
+pub(super) struct Timeouts {
     /// A read is never hedged sooner than this, unless its node is silent.
     pub min_hedge: Duration,
     /// A read is hedged once its node has been silent for this long.
@@ -77,7 +77,7 @@ pub(super) struct Patience {
     pub after_missing: Duration,
 }
 
-impl Patience {
+impl Timeouts {
     pub fn allow_for(&mut self, queueing: Duration) {
         self.queueing = queueing;
         self.min_hedge += queueing;
@@ -85,7 +85,7 @@ impl Patience {
         self.write_silence += queueing;
     }
 
-    const OF_A_USER: Patience = Patience {
+    const OF_A_USER: Timeouts = Timeouts {
         min_hedge: Duration::from_millis(20),
         read_silence: crate::detector::SILENCE_LIMIT,
         write_silence: Duration::from_secs(1),
@@ -94,7 +94,7 @@ impl Patience {
         after_missing: Duration::MAX,
     };
 
-    const UNHURRIED: Patience = Patience {
+    const UNHURRIED: Timeouts = Timeouts {
         min_hedge: Duration::from_secs(5),
         read_silence: Duration::from_secs(1),
         write_silence: Duration::from_secs(2),
@@ -110,7 +110,7 @@ pub struct BlockIo {
     pub(super) env: Env,
     peers: Peers,
     lanes: Range<u8>,
-    pub(super) patience: Patience,
+    pub(super) timeouts: Timeouts,
     pub(super) latencies: Arc<Latencies>,
     requests: Arc<AtomicU64>,
     pub(super) key: WriteKey,
@@ -127,12 +127,12 @@ impl BlockIo {
     /// For a user, who is waiting.
     pub fn new(env: Env, peers: Peers) -> BlockIo {
         let (latencies, requests, key, is_behind_users, watchers) = Default::default();
-        let patience = Patience::OF_A_USER;
+        let timeouts = Timeouts::OF_A_USER;
         BlockIo {
             env,
             peers,
             lanes: 0..2,
-            patience,
+            timeouts,
             latencies,
             requests,
             key,
@@ -150,7 +150,7 @@ impl BlockIo {
 
     /// Prefers waiting for a slow disk to moving more bytes, as background work and long links do.
     pub fn unhurried(self) -> BlockIo {
-        BlockIo { patience: Patience::UNHURRIED, ..self }
+        BlockIo { timeouts: Timeouts::UNHURRIED, ..self }
     }
 
     /// Has [`BlockIo::read_block`] wait until users can spare the disk.
@@ -242,7 +242,7 @@ impl BlockIo {
         tokio::select! {
             biased;
             answer = self.call(&peer, &call, Bytes::new()) => answer.map(drop),
-            () = peer.until_silent(self.patience.write_silence) => Err(RpcError::Lost.into()),
+            () = peer.until_silent(self.timeouts.write_silence) => Err(RpcError::Lost.into()),
         }
     }
 
@@ -261,7 +261,7 @@ impl BlockIo {
         tokio::select! {
             biased;
             answer = self.call(&peer, &call, block.data().clone()) => answer.map(drop),
-            () = peer.until_silent(self.patience.write_silence) => Err(RpcError::Lost.into()),
+            () = peer.until_silent(self.timeouts.write_silence) => Err(RpcError::Lost.into()),
         }
     }
 
@@ -340,7 +340,7 @@ impl BlockIo {
         tokio::select! {
             biased;
             answer = self.get_pages(&peer, PageSource::Memory, block, pages.clone()) => answer.ok(),
-            () = peer.until_silent(self.patience.read_silence) => None,
+            () = peer.until_silent(self.timeouts.read_silence) => None,
         }
     }
 
@@ -404,7 +404,7 @@ impl BlockIo {
         let mut answer = pin!(peer.call_with(call, payload));
         let (turn, mut still_since) = (peer.turn(), Instant::now());
         let mut idle = Duration::ZERO;
-        while still_since.elapsed() < self.patience.call && idle < MAX_IDLE {
+        while still_since.elapsed() < self.timeouts.call && idle < MAX_IDLE {
             if let Ok(answer) = timeout(LOOK_INTERVAL, &mut answer).await {
                 return answer;
             }

@@ -18,7 +18,7 @@ use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout_at};
 
 use super::placing::Placed;
-use super::span_write::straggler_patience;
+use super::span_write::straggler_timeout;
 use super::tenure::Attempts;
 use super::{BlockError, STALL_STEP};
 use crate::retry::{Purpose, deadline_after};
@@ -204,7 +204,7 @@ impl Whereabouts {
             }
             if answers.iter().filter(|(.., holds)| *holds).count() >= span.geometry.data() {
                 _ = is_readable.set(());
-                deadline.get_or_insert(Instant::now() + straggler_patience(began));
+                deadline.get_or_insert(Instant::now() + straggler_timeout(began));
             }
         }
         // A drained disk and its successor share a place, so their order must not depend on which was faster.

@@ -30,7 +30,7 @@ const PAGES_PER_HEDGED_PAGE: usize = 50;
 const CREDIT_PAGES: usize = 1024;
 
 /// How many times as long a reader waits while it is beyond that.
-const PATIENCE_IN_DEBT: u32 = 5;
+const TIMEOUT_FACTOR_IN_DEBT: u32 = 5;
 
 /// Slowness is reckoned against this if reads are usually quicker. Below it they differ mostly by the order in
 /// which the reader got to them, and rebuilding a block would cost it more than waiting does.
@@ -71,8 +71,12 @@ fn class(pages: usize) -> usize {
 }
 
 impl State {
-    fn patience(&self) -> u32 {
-        if self.owed_pages > CREDIT_PAGES * PAGES_PER_HEDGED_PAGE { PATIENCE_IN_DEBT } else { 1 }
+    fn timeout_factor(&self) -> u32 {
+        if self.owed_pages > CREDIT_PAGES * PAGES_PER_HEDGED_PAGE {
+            TIMEOUT_FACTOR_IN_DEBT
+        } else {
+            1
+        }
     }
 
     fn slowness(&self, node: NodeId, now: Instant) -> f32 {
@@ -124,19 +128,19 @@ impl Latencies {
         let usual = state.estimates[class(pages)];
         let first = if pages <= SHORT_PAGES { FIRST_SHORT_LIMIT } else { FIRST_LIMIT };
         let limit = usual.map_or(first, Estimate::limit);
-        limit.max(least) * state.patience()
+        limit.max(least) * state.timeout_factor()
     }
 
     /// The same for a read whose bytes are moving, which a hedge would fetch twice for certain. There
     /// is no limit until others have shown that the network can do better.
     pub fn limit_on_its_way(&self, pages: usize) -> Option<Duration> {
         let state = self.0.lock();
-        Some(state.estimates[class(pages)]?.limit() * state.patience().pow(2))
+        Some(state.estimates[class(pages)]?.limit() * state.timeout_factor().pow(2))
     }
 
     /// After how long a silence a node's reads are late. On full links TCP starves some connections.
     pub fn silence_limit(&self, usual: Duration) -> Duration {
-        usual * self.0.lock().patience()
+        usual * self.0.lock().timeout_factor()
     }
 }
 
@@ -147,7 +151,7 @@ fn a_reader_that_has_hedged_much_is_patient_until_it_has_read_much_more() {
     assert_eq!(latencies.limit(1, least), least);
     latencies.record_hedge(2);
     latencies.record(NodeId(1), 2 * PAGES_PER_HEDGED_PAGE - 1, Duration::ZERO);
-    assert_eq!(latencies.limit(1, least), least * PATIENCE_IN_DEBT);
+    assert_eq!(latencies.limit(1, least), least * TIMEOUT_FACTOR_IN_DEBT);
     latencies.record(NodeId(1), 1, Duration::ZERO);
     assert_eq!(latencies.limit(1, least), least);
 }

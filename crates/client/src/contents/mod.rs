@@ -2,7 +2,7 @@
 //!
 //! An upload cuts a file into spans and finds each a volume; a download finds them again. Both work
 //! through [`BlockIo`], which knows disks but nothing of the registry or of files, and which the
-//! keeper uses too.
+//! maintenance worker uses too.
 
 mod block_io;
 mod body;

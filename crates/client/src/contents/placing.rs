@@ -60,7 +60,7 @@ impl Client {
         let (contents, deadline) = (&self.shared.contents, deadline_after(self.timeout));
         let (io, progress) = contents.io.watched();
         let (mut io, file) = (io.with_key(attempts.key), attempts.file);
-        io.patience.allow_for(self.shared.detector.queueing(Instant::now()));
+        io.timeouts.allow_for(self.shared.detector.queueing(Instant::now()));
         io.relay = Some(contents.relay.clone());
         // A span leaves a stalled node only once, or a cluster that is overloaded would get it again and again.
         let (mut retry, mut may_leave) = (self.retry(Purpose::Read, deadline), true);

@@ -26,11 +26,11 @@ impl Progress {
         *last = Some(moved).max(*last);
     }
 
-    /// Waits for `work` until `deadline`, and beyond that until it has stood still for `patience`.
+    /// Waits for `work` until `deadline`, and beyond that until it has stood still for `timeout`.
     pub async fn wait<T>(
         &self,
         mut deadline: Instant,
-        patience: Duration,
+        timeout: Duration,
         work: impl Future<Output = T>,
     ) -> Option<T> {
         let mut work = pin!(work);
@@ -39,7 +39,7 @@ impl Progress {
                 return Some(done);
             }
             let moved = (*self.0.lock())?;
-            deadline = moved.checked_add(patience).filter(|&later| later > deadline)?;
+            deadline = moved.checked_add(timeout).filter(|&later| later > deadline)?;
         }
     }
 }

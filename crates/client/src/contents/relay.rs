@@ -22,7 +22,7 @@ const MAX_RELAYED_CALLS: u32 = 4;
 const PERIOD: Duration = Duration::from_secs(1);
 
 /// A relay cannot say which disk hangs, so after this long the writer finds that out itself. A guess.
-const PATIENCE: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The storage node that a client keeps to, until it fails to help.
 #[derive(Default)]
@@ -99,7 +99,7 @@ impl BlockIo {
         };
         let setback = tokio::select! {
             biased;
-            answer = timeout(PATIENCE + self.patience.queueing, calling) => match answer {
+            answer = timeout(TIMEOUT + self.timeouts.queueing, calling) => match answer {
                 Ok(Ok((Relayed::Failed, _)) | Err(_)) | Err(_) => Relayed::Failed,
                 Ok(Ok((relayed, _))) => return relayed,
             },

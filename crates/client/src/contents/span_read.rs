@@ -142,7 +142,7 @@ impl BlockIo {
             }
             gather.ask_more();
             if errors.iter().any(|(_, error)| *error == BlockServiceError::Missing.into())
-                && sent[0].at.elapsed() >= self.patience.after_missing
+                && sent[0].at.elapsed() >= self.timeouts.after_missing
                 && gather.asks.iter().all(|ask| !ask.is_open() || ask.state == State::Late)
             {
                 let late = gather.asks.iter().filter(|ask| ask.is_open());
@@ -188,14 +188,14 @@ impl BlockIo {
             peer,
             turn,
             at,
-            due: at + self.latencies.limit(pages, self.patience.min_hedge),
+            due: at + self.latencies.limit(pages, self.timeouts.min_hedge),
         }
     }
 
     /// Marks the reads that are overdue or whose nodes are silent, and says when to look again.
     fn mark_late(&self, gather: &mut ReadPlan, sent: &[Sent]) -> Instant {
         let now = Instant::now();
-        let silence_limit = self.latencies.silence_limit(self.patience.read_silence);
+        let silence_limit = self.latencies.silence_limit(self.timeouts.read_silence);
         let is_silent = |peer: &Peer| peer.silence() >= silence_limit;
         let mut look = now + LOOK_INTERVAL;
         for (ask, sent) in gather.asks.iter_mut().zip(sent).filter(|(ask, _)| ask.is_open()) {

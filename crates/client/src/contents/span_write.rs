@@ -16,7 +16,7 @@ use super::{BlockError, BlockIo, STALL_STEP};
 
 /// Once most disks have answered, the last few get this long, or if that is more, this many times as
 /// long as the others took. So a disk that hangs is left, and a cluster that is slow is not.
-const STRAGGLER_PATIENCE: Duration = Duration::from_secs(3);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
 const STRAGGLER_FACTOR: u32 = 4;
 
 /// A node that is overloaded is offered its block again after this long, until it is a straggler.
@@ -24,8 +24,8 @@ const STRAGGLER_FACTOR: u32 = 4;
 const BUSY_PAUSE: Duration = Duration::from_millis(200);
 
 /// How long the last few disks get, of those that were all asked when the work `began`.
-pub(super) fn straggler_patience(began: Instant) -> Duration {
-    STRAGGLER_PATIENCE.max(began.elapsed() * STRAGGLER_FACTOR)
+pub(super) fn straggler_timeout(began: Instant) -> Duration {
+    STRAGGLER_TIMEOUT.max(began.elapsed() * STRAGGLER_FACTOR)
 }
 
 /// A span that is not stored, and the first disk that stood in the way.
@@ -98,12 +98,12 @@ impl BlockIo {
             site.disks.iter().zip(span.blocks()).map(write).collect();
         let (began, first_waiting) = (Instant::now(), || waiting.borrow().first().copied());
         while let Some(straggler) = first_waiting() {
-            let patience = match answers.len() <= span.id().geometry.parity() {
-                true => straggler_patience(began),
-                false => self.patience.call * 2,
+            let timeout = match answers.len() <= span.id().geometry.parity() {
+                true => straggler_timeout(began),
+                false => self.timeouts.call * 2,
             };
             let (at, answer) =
-                match progress.wait(Instant::now() + patience, patience, answers.next()).await {
+                match progress.wait(Instant::now() + timeout, timeout, answers.next()).await {
                     Some(answer) => answer.unwrap_or((straggler, Err(RpcError::Lost.into()))),
                     None => (straggler, Err(BlockServiceError::Broken.into())),
                 };

@@ -24,7 +24,7 @@ const STEPS_BETWEEN_PROBES: u32 = 10;
 impl BlockIo {
     /// Returns if `node` stands still. It is to be raced against a call that has just been made.
     pub async fn until_stalled(&self, map: &ClusterMap, node: NodeId, step: Duration) {
-        sleep(step + self.patience.queueing).await;
+        sleep(step + self.timeouts.queueing).await;
         let Ok(peer) = self.peer(map, node, 0) else { return pending().await };
         let question = GetVolume { region: map.nodes[&node].region, id: VolumeId(u32::MAX) };
         loop {

@@ -21,11 +21,11 @@ use crate::{Client, Error, Result};
 
 /// Blocks that are merely out of reach are tried for until the client's timeout. When they are known
 /// not to be here, and no other region has them to give, the reader is told so after this long.
-const LOSS_PATIENCE: Duration = Duration::from_secs(3);
+const LOSS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How long the first round waits for a disk that is late, when another says that the span has not been copied here.
 /// The courier asks that disk again.
-const UNCOPIED_PATIENCE: Duration = Duration::ZERO;
+const UNCOPIED_TIMEOUT: Duration = Duration::ZERO;
 
 /// A courier that is still at work is not asked again sooner than this.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -62,12 +62,12 @@ impl StoredFile {
         let mut retry = self.client.retry(Purpose::Read, deadline);
         let unreadable = Error::RetryLater(RpcError::Unreadable);
         let (mut io, progress) = self.client.shared.contents.io.watched();
-        io.patience.allow_for(self.client.shared.detector.queueing(tokio::time::Instant::now()));
+        io.timeouts.allow_for(self.client.shared.detector.queueing(tokio::time::Instant::now()));
         io.slice = self.slice.as_ref().map(|(key, _)| key.clone());
         // Only the first round goes by the relay, whose word that a block is missing or damaged proves nothing.
         io.relay = self.slice.is_none().then(|| self.client.shared.contents.relay.clone());
         if self.layout.origin != self.client.region() {
-            io.patience.after_missing = UNCOPIED_PATIENCE;
+            io.timeouts.after_missing = UNCOPIED_TIMEOUT;
         }
         let mut is_first = true;
         loop {
@@ -75,14 +75,14 @@ impl StoredFile {
             match progress.wait(deadline, self.client.timeout, round).await.transpose()? {
                 Some(Ok(stretches)) => return Ok(stretches),
                 // The first round may have gone by a mirror alone.
-                Some(Err(Miss::Lost)) if !is_first && began.elapsed() >= LOSS_PATIENCE => {
+                Some(Err(Miss::Lost)) if !is_first && began.elapsed() >= LOSS_TIMEOUT => {
                     self.report_loss(&io, number, deadline).await;
                     return Err(unreadable);
                 }
                 Some(Err(_)) => self.client.refresh_aside(),
                 None => return Err(unreadable),
             }
-            (io.patience.after_missing, io.relay, is_first) = (Duration::MAX, None, false);
+            (io.timeouts.after_missing, io.relay, is_first) = (Duration::MAX, None, false);
             retry.recover(RpcError::Unreadable, 1).await?;
         }
     }

@@ -96,9 +96,9 @@ impl Discards {
         Discards { places, first_attempts: watch::Sender::new(()) }
     }
 
-    /// Waits until each has been tried once, but no longer than `patience`. A process calls this before it exits.
-    pub async fn until_sent(&self, patience: Duration) {
-        _ = timeout(patience, self.first_attempts.closed()).await;
+    /// Waits until each has been tried once, but no longer than `time_limit`. A process calls this before it exits.
+    pub async fn until_sent(&self, time_limit: Duration) {
+        _ = timeout(time_limit, self.first_attempts.closed()).await;
     }
 
     /// Whether its client is gone, and so has nothing more to give up.

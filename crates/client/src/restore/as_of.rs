@@ -278,7 +278,7 @@ fn opens_more(now: &File, then: &File) -> bool {
     now.id != then.id && now.access.mode & 0o044 & !bits_for_copy(then.access.mode) != 0
 }
 
-/// A veiled id does not tell.
+/// A redacted id does not tell.
 fn birth(id: FileId) -> Option<Time> {
-    (id != id.veiled()).then(|| id.born())
+    (id != id.redacted()).then(|| id.born())
 }

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_protocol::heirs::Original;
 use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, Listed};
+use tidewater_protocol::successors::Original;
 use tidewater_protocol::{Access, DirId, FsError, Name, RpcError, Timed};
 
 use super::Difference;

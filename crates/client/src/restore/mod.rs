@@ -9,9 +9,9 @@ mod version;
 
 use std::cmp::Reverse;
 
-use tidewater_protocol::heirs::Original;
 use tidewater_protocol::permissions::restored_by;
 use tidewater_protocol::read::{FileStat, ListRemoved, Listed, RemovedPage};
+use tidewater_protocol::successors::Original;
 use tidewater_protocol::write::{Condition, Op, Removed};
 use tidewater_protocol::{Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
 

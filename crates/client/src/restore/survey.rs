@@ -183,14 +183,14 @@ impl Client {
         let mut by_bytes = BTreeMap::new();
         for (until, name, _, listed) in versions.entries {
             if let Listed::File(stat) = listed {
-                by_bytes.insert(stat.id.veiled(), (Removed { dir, name, until }, stat));
+                by_bytes.insert(stat.id.redacted(), (Removed { dir, name, until }, stat));
             }
         }
         for (name, listed) in self.at(time).list(dir).await?.entries {
             let part = match listed {
                 Listed::File(stat) => {
                     let origin = Removed { dir, name: name.clone(), until: time.next() };
-                    let removed = by_bytes.remove(&stat.id.veiled());
+                    let removed = by_bytes.remove(&stat.id.redacted());
                     Part::File(Box::new(Wanted { origin, stat, removed }))
                 }
                 Listed::Directory(child) if self.is_removed(child).await? => {

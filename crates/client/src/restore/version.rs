@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_protocol::heirs::{GetPresentAccess, Original};
 use tidewater_protocol::permissions::{of_new_file, under_another_group, within};
 use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, Found};
+use tidewater_protocol::successors::{GetPresentAccess, Original};
 use tidewater_protocol::write::{Change, Condition, NewContents, Op, Removed, SetTime};
 use tidewater_protocol::{
     Access, Contents, DIGESTS_XATTR, DirId, Entry, File, FsError, Time, Timed, XattrChange,
@@ -187,7 +187,7 @@ impl Client {
         Ok(within(old, present, is_dir))
     }
 
-    /// The options for a write of a copy of `original`, and the copy's permissions. Only its owner's copy is its heir.
+    /// The options for a write of a copy of `original`, and the copy's permissions. Only its owner's copy is its successor.
     async fn copying(&self, original: Original, old: Access) -> Result<(WriteOptions, Access)> {
         let access = self.restored_access(original.clone(), old).await?;
         let copy_of = access.is_owned_by(self.user()).then(|| Box::new(original));

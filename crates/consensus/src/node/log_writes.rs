@@ -38,7 +38,7 @@ enum Stage {
 
 struct Running {
     stage: Stage,
-    pulses: u64,
+    ticks: u64,
     awaited: Awaited,
 }
 
@@ -47,24 +47,24 @@ pub struct LogWrites {
     /// The oldest first.
     running: VecDeque<Running>,
     has_stages: bool,
-    /// The pulses since the oldest began its present stage, or became the oldest.
-    stage_pulses: u64,
+    /// The ticks since the oldest began its present stage, or became the oldest.
+    stage_ticks: u64,
 }
 
 impl LogWrites {
-    pub fn handle_pulse(&mut self) {
-        self.running.iter_mut().for_each(|write| write.pulses += 1);
-        self.stage_pulses += u64::from(!self.running.is_empty());
+    pub fn handle_tick(&mut self) {
+        self.running.iter_mut().for_each(|write| write.ticks += 1);
+        self.stage_ticks += u64::from(!self.running.is_empty());
     }
 
     /// For how long one device has held up the oldest.
-    pub fn stage_pulses(&self) -> u64 {
-        self.stage_pulses
+    pub fn stage_ticks(&self) -> u64 {
+        self.stage_ticks
     }
 
     /// For how long the oldest has been under way, if any is.
-    pub fn oldest_pulses(&self) -> Option<u64> {
-        self.running.front().map(|write| write.pulses)
+    pub fn oldest_ticks(&self) -> Option<u64> {
+        self.running.front().map(|write| write.ticks)
     }
 
     pub fn has_room(&self) -> bool {
@@ -77,7 +77,7 @@ impl LogWrites {
             true => (Stage::Log(marks), None),
             false => (Stage::Both, Some(marks)),
         };
-        self.running.push_back(Running { stage, pulses: 0, awaited });
+        self.running.push_back(Running { stage, ticks: 0, awaited });
         Job::WriteLog(write, marks)
     }
 
@@ -90,7 +90,7 @@ impl LogWrites {
     pub fn poll_mark(&mut self) -> Option<Job> {
         let write = self.running.front_mut()?;
         let Stage::Between(marks) = write.stage else { return None };
-        (write.stage, self.stage_pulses) = (Stage::Mark, 0);
+        (write.stage, self.stage_ticks) = (Stage::Mark, 0);
         Some(Job::WriteMark(marks))
     }
 
@@ -98,7 +98,7 @@ impl LogWrites {
     pub fn handle_marked(&mut self, is_mark_slow: bool, has_more: bool) -> Awaited {
         let write = self.running.pop_front().expect("a write is under way");
         assert!(matches!(write.stage, Stage::Both | Stage::Mark));
-        self.stage_pulses = 0;
+        self.stage_ticks = 0;
         self.has_stages = is_mark_slow && (has_more || !self.running.is_empty());
         write.awaited
     }

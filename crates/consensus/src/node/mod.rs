@@ -26,7 +26,7 @@ use tidewater_protocol::transition::LogExtent;
 use tidewater_protocol::{Date, DateOffset, GroupId, HashMap, NodeId, RpcError, Time};
 use tokio::sync::oneshot;
 
-use crate::links::{BEAT_PULSES, PULSE};
+use crate::links::{BEAT_TICKS, TICK};
 use crate::message::{Envelope, Message};
 use crate::replica::{Context, Proposal, Replica};
 use crate::{Machine, Placement, Status};
@@ -36,8 +36,8 @@ use schedule::Schedule;
 use seals::Seals;
 use serials::Serials;
 pub use serials::{Serial, StoredSerials};
+pub use suspicion::CHECK_PERIOD;
 use suspicion::Suspicion;
-pub use suspicion::TICK;
 
 /// What a [`Host`](crate::Host) asks of its node. Each is described at the method that sends it.
 pub enum Request<M: Machine> {
@@ -68,8 +68,8 @@ pub struct Node<M: Machine> {
     replicas: HashMap<GroupId, Box<Replica<M>>>,
     /// The groups that this turn will advance.
     active: Vec<GroupId>,
-    /// Whether they have had a pulse in it, after which they may rest.
-    has_pulsed: bool,
+    /// Whether they have had a tick in it, after which they may rest.
+    has_ticked: bool,
     resting: Resting,
     schedule: Schedule,
     seals: Seals,
@@ -78,19 +78,19 @@ pub struct Node<M: Machine> {
     suspicion: Suspicion,
     /// The newest setting heard of. The next write of the log stores it.
     trust: Trust,
-    /// Whether any replica had diverged at the last pulse.
+    /// Whether any replica had diverged at the last tick.
     has_diverged: bool,
     /// The voters of the groups held here.
     voters: BTreeSet<NodeId>,
     /// The nodes that get beats: those voters, and the learners of the groups that this node votes in.
     partners: BTreeSet<NodeId>,
-    /// The partners that are no voters, and how many of them were out of touch at the last pulse.
+    /// The partners that are no voters, and how many of them were out of touch at the last tick.
     learners: BTreeSet<NodeId>,
     missed_learners: u32,
     /// Those who vote, and are to stay voters, in every group that this node votes in. Only they have all of its learners.
     peers_in_all: BTreeSet<NodeId>,
     /// See [`Host::pause`](crate::Host::pause) and [`Host::fence`](crate::Host::fence).
-    paused_until_pulse: u64,
+    paused_until_tick: u64,
     is_fenced: bool,
     /// Those who wait for the node to have handed over.
     farewells: Vec<oneshot::Sender<()>>,
@@ -100,13 +100,13 @@ impl<M: Machine> Node<M> {
     pub fn handle_request(&mut self, request: Request<M>) {
         match request {
             Request::Propose(_, proposal)
-                if self.is_fenced || self.cx.pulse < self.paused_until_pulse =>
+                if self.is_fenced || self.cx.tick < self.paused_until_tick =>
             {
                 proposal.fail(RpcError::Behind)
             }
             Request::Seal(_) if self.is_fenced => {}
             Request::Pause(pause) => {
-                self.paused_until_pulse = self.cx.pulse + pause.div_duration_f64(PULSE) as u64
+                self.paused_until_tick = self.cx.tick + pause.div_duration_f64(TICK) as u64
             }
             Request::Fence(is_fenced) => self.is_fenced = is_fenced,
             Request::Extents(time, reply) => {
@@ -207,52 +207,52 @@ impl<M: Machine> Node<M> {
     }
 
     /// Runs the timers. `wall` is this machine's own wall clock.
-    pub fn handle_pulse(&mut self, wall: Date) {
-        self.cx.pulse += 1;
+    pub fn handle_tick(&mut self, wall: Date) {
+        self.cx.tick += 1;
         self.cx.wall = wall;
-        self.cx.shared.bulletin.presence.handle_pulse();
-        self.cx.links.handle_pulse(&self.cx.shared.clock);
-        let awake = self.resting.due(self.cx.pulse, true);
+        self.cx.shared.bulletin.presence.handle_tick();
+        self.cx.links.handle_tick(&self.cx.shared.clock);
+        let awake = self.resting.due(self.cx.tick, true);
         let batch_began = awake.iter().filter_map(|it| self.replicas[it].applying_since).min();
-        self.schedule.handle_pulse(batch_began.map_or(0, |began| self.cx.pulse - began));
+        self.schedule.handle_tick(batch_began.map_or(0, |began| self.cx.tick - began));
         self.cx.is_disk_stalled = self.schedule.is_stalled(&self.cx, &self.voters);
-        self.cx.shared_stall_pulses = self.schedule.shared_stall(&self.cx, &self.voters);
+        self.cx.shared_stall_ticks = self.schedule.shared_stall(&self.cx, &self.voters);
         self.cx.shared.is_disk_hung.store(self.schedule.is_hung(), Relaxed);
         if std::mem::take(&mut self.cx.members_changed) {
             self.find_partners();
         }
         self.missed_learners = self.cx.links.count_missed(&self.learners);
         let is_outreached = self.cx.links.is_outreached(&self.peers_in_all, &self.learners);
-        self.cx.outreached_pulses = if is_outreached { self.cx.outreached_pulses + 1 } else { 0 };
+        self.cx.outreached_ticks = if is_outreached { self.cx.outreached_ticks + 1 } else { 0 };
         let lags = awake.iter().map(|group| self.replicas[group].lag());
         self.cx.handle_lag(lags.fold(0, u64::saturating_add));
         self.cx.willing = !self.cx.must_hand_over()
             && !is_outreached
             && !self.schedule.is_slowing()
-            && self.cx.pulse >= self.cx.lagging_until;
+            && self.cx.tick >= self.cx.lagging_until;
         self.drive_clock(wall);
         self.has_diverged = awake.iter().any(|group| self.replicas[group].has_diverged());
         let diverged = self.cx.links.diverged();
         let is_known = self.has_diverged || !diverged.is_empty();
         self.schedule.note_diverged(diverged);
         self.cx.shared.knows_of_divergence.store(is_known, Relaxed);
-        let is_beat = self.cx.pulse % BEAT_PULSES == 1;
+        let is_beat = self.cx.tick % BEAT_TICKS == 1;
         if is_beat {
             self.cx.links.beat(&self.partners);
         }
         let is_calm = !self.cx.links.take_has_mended()
             && !self.cx.must_hand_over()
             && self.cx.links.count_missed(&self.voters) == 0;
-        for group in if is_calm { awake } else { self.resting.due(self.cx.pulse, false) } {
+        for group in if is_calm { awake } else { self.resting.due(self.cx.tick, false) } {
             let (replica, cx) = self.wake(group).expect("a replica is never removed");
             if is_beat {
                 replica.announce(cx);
             }
-            replica.handle_pulse(cx);
+            replica.handle_tick(cx);
         }
-        self.resting.handle_pulse(&mut self.cx.links, is_beat);
-        self.seals.handle_pulse();
-        self.has_pulsed = true;
+        self.resting.handle_tick(&mut self.cx.links, is_beat);
+        self.seals.handle_tick();
+        self.has_ticked = true;
     }
 
     /// Whether another turn would get further without any event.
@@ -262,14 +262,14 @@ impl<M: Machine> Node<M> {
 
     /// Acts on all that has been handled since the last turn.
     pub fn turn(&mut self) {
-        let has_pulsed = std::mem::take(&mut self.has_pulsed);
+        let has_ticked = std::mem::take(&mut self.has_ticked);
         for group in self.active.drain(..) {
             let replica = self.replicas.get_mut(&group).expect("a replica is never removed");
             replica.is_active = false;
             replica.advance(&mut self.cx);
             self.schedule.note(&self.cx, group, replica);
             self.seals.note(&self.cx.shared, replica);
-            if has_pulsed {
+            if has_ticked {
                 self.resting.replace(group, replica.rest(&self.cx));
             }
             if replica.needs_round() && !std::mem::replace(&mut replica.is_due_a_round, true) {
@@ -399,7 +399,7 @@ impl<M: Machine> Node<M> {
         let voters = members.iter().flat_map(|members| members.voters.iter().copied());
         let is_led = live.any(|replica| replica.leader().is_some());
         let heard = voters.clone().filter_map(offset).collect();
-        shared.clock.handle_pulse(heard, voters.count(), is_led);
+        shared.clock.handle_tick(heard, voters.count(), is_led);
     }
 
     /// The group's replica, which this turn will then advance.

@@ -46,9 +46,9 @@ impl<M: Machine> Node<M> {
     }
 
     pub(super) fn vouch(&mut self) {
-        let mut has_leapt = false;
-        self.wake_all(|replica, cx| has_leapt |= replica.vouch(cx));
-        if has_leapt {
+        let mut has_jumped = false;
+        self.wake_all(|replica, cx| has_jumped |= replica.vouch(cx));
+        if has_jumped {
             self.serials.disown_earlier(self.cx.wall);
             self.show_generations();
         }

@@ -103,7 +103,7 @@ impl<M: Machine> Node<M> {
             has_diverged: replicas.values().any(|replica| replica.has_diverged()),
             replicas,
             active: Vec::new(),
-            has_pulsed: false,
+            has_ticked: false,
             resting,
             schedule,
             seals,
@@ -116,7 +116,7 @@ impl<M: Machine> Node<M> {
             learners: BTreeSet::new(),
             missed_learners: 0,
             peers_in_all: Default::default(),
-            paused_until_pulse: 0,
+            paused_until_tick: 0,
             is_fenced: config.epoch.is_fenced,
             farewells: Vec::new(),
         })

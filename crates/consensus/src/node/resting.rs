@@ -1,21 +1,21 @@
-//! Idle replicas *rest*, which others call quiescence: pulses and heartbeats pass them by.
+//! Idle replicas *rest*, which others call quiescence: ticks and heartbeats pass them by.
 //!
 //! The node sends a resting leader's heartbeats from this table, and notes here those that tell a resting
 //! follower nothing new. So its peers see no difference. Any other event wakes the replica, whose timers are
-//! then set as if it had had every pulse. Only time depends on a pulse, so a wrong rest could cost nothing else.
+//! then set as if it had had every tick. Only time depends on a tick, so a wrong rest could cost nothing else.
 
 use tidewater_protocol::{GroupId, NodeId};
 
 use super::place_of;
-use crate::links::{BEAT_PULSES, Links};
+use crate::links::{BEAT_TICKS, Links};
 use crate::message::Message;
 use crate::replica::{Duty, Rest};
 
 /// A follower wakes when it has missed a beat.
-const MAX_SILENT_PULSES: u64 = 2 * BEAT_PULSES;
+const MAX_SILENT_TICKS: u64 = 2 * BEAT_TICKS;
 
-/// Every replica has one pulse in so many. That is often enough to hear of its readers (see `replica/gathering.rs`).
-const MAX_REST_PULSES: u64 = 16;
+/// Every replica has one tick in so many. That is often enough to hear of its readers (see `replica/gathering.rs`).
+const MAX_REST_TICKS: u64 = 16;
 
 /// By the number of the group, for each replica.
 #[derive(Default)]
@@ -27,25 +27,25 @@ impl Resting {
         place_of(&mut self.0, group).replace((group, rest))?.1
     }
 
-    /// The groups that need this pulse. All do unless the node `is_calm`.
-    pub fn due(&self, pulse: u64, is_calm: bool) -> Vec<GroupId> {
+    /// The groups that need this tick. All do unless the node `is_calm`.
+    pub fn due(&self, tick: u64, is_calm: bool) -> Vec<GroupId> {
         let is_silent = |rest: &Rest| {
-            matches!(rest.duty, Duty::Follow { silent_pulses: MAX_SILENT_PULSES.., .. })
+            matches!(rest.duty, Duty::Follow { silent_ticks: MAX_SILENT_TICKS.., .. })
         };
         let is_due = |(group, rest): &&(GroupId, Option<Rest>)| {
             !is_calm
                 || rest.as_ref().is_none_or(is_silent)
-                || (pulse + u64::from(group.number())).is_multiple_of(MAX_REST_PULSES)
+                || (tick + u64::from(group.number())).is_multiple_of(MAX_REST_TICKS)
         };
         self.0.iter().flatten().filter(is_due).map(|(group, _)| *group).collect()
     }
 
-    /// Stands in for all that rest through a pulse.
-    pub fn handle_pulse(&mut self, links: &mut Links, is_beat: bool) {
+    /// Stands in for all that rest through a tick.
+    pub fn handle_tick(&mut self, links: &mut Links, is_beat: bool) {
         for (group, rest) in self.0.iter_mut().flatten() {
             let Some(Rest { term, commit, needed_after, ref mut duty }) = *rest else { continue };
             match duty {
-                Duty::Follow { silent_pulses, .. } => *silent_pulses += 1,
+                Duty::Follow { silent_ticks, .. } => *silent_ticks += 1,
                 Duty::Lead(followers) if is_beat => followers.iter().for_each(|&node| {
                     links.send(node, *group, Message::Heartbeat { term, commit, needed_after });
                 }),
@@ -59,10 +59,10 @@ impl Resting {
         if let Message::Heartbeat { term, commit, needed_after } = *message
             && let Some(Some((_, Some(rest)))) = self.0.get_mut(group.number() as usize)
             && (rest.term, rest.commit, rest.needed_after) == (term, commit, needed_after)
-            && let Duty::Follow { leader, silent_pulses } = &mut rest.duty
+            && let Duty::Follow { leader, silent_ticks } = &mut rest.duty
             && *leader == from
         {
-            *silent_pulses = 0;
+            *silent_ticks = 0;
             return true;
         }
         false

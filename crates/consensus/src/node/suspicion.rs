@@ -1,10 +1,10 @@
 //! The quick failure detector between voters, which starts an election long before the leader's heartbeats are missed.
 //!
-//! While entries are being logged, a voter counts *ticks* since it last heard each other voter, and asks a quiet one for
+//! While entries are being logged, a voter counts its *checks* since it last heard each other voter, and asks a quiet one for
 //! a sign of life. One that stays quiet, or whose connection has closed, is a *suspect*, and its groups elect another leader.
 //! Most voters must suspect it, since the others refuse the pre-vote. Only time depends on any of this.
 //!
-//! On a machine that stalls its processes, an election costs more than it saves. So patience grows with this node's own
+//! On a machine that stalls its processes, an election costs more than it saves. So the timeout grows with this node's own
 //! stalls, and silence is no ground at all for a while after a suspect has turned out to be only slow.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,82 +14,83 @@ use tidewater_protocol::NodeId;
 
 use super::{Node, activate};
 use crate::Machine;
-use crate::links::{Links, PULSE, SILENCE_PULSES};
+use crate::links::{Links, SILENCE_TICKS, TICK};
 
-pub const TICK: Duration = Duration::from_millis(10);
+pub const CHECK_PERIOD: Duration = Duration::from_millis(10);
 
-/// A voter is asked for a sign of life whenever it has been quiet for this many more ticks. That is also all the
+/// A voter is asked for a sign of life whenever it has been quiet for this many more checks. That is also all the
 /// silence that it takes once its connection has closed.
-const ASK_TICKS: u32 = 3;
+const ASK_CHECKS: u32 = 3;
 
 /// It outlasts a stall of 100 ms that begins just before an ask.
-const MIN_PATIENCE: Duration = Duration::from_millis(150);
+const MIN_TIMEOUT: Duration = Duration::from_millis(150);
 
-/// Patience is at least so many times this node's longest recent stall. A guess.
-const PATIENCE_PER_STALL: u32 = 4;
+/// The timeout is at least so many times this node's longest recent stall. A guess.
+const TIMEOUT_PER_STALL: u32 = 4;
 
-/// A longer gap between two ticks is a pause of this process, which says nothing of the machine's load. A guess.
+/// A longer gap between two checks is a pause of this process, which says nothing of the machine's load. A guess.
 const LONGEST_STALL: Duration = Duration::from_secs(1);
 
 /// How long a stall counts, and how long a false alarm does. Both are guesses.
 const STALL_COUNTS_FOR: Duration = Duration::from_secs(5);
 const FALSE_ALARM_COUNTS_FOR: Duration = Duration::from_secs(30);
 
-/// Ticks go on for this many pulses after the last entry, by when heartbeats would have been missed.
-const WATCH_PULSES: u64 = 2 * SILENCE_PULSES;
+/// Checks go on for this many ticks after the last entry, by when heartbeats would have been missed.
+const WATCH_TICKS: u64 = 2 * SILENCE_TICKS;
 
 /// Its times are by [`Clock::uptime`](crate::Clock::uptime).
 #[derive(Default)]
 pub struct Suspicion {
-    watch_until_pulse: u64,
-    last_tick: Option<Duration>,
-    quiet_ticks: BTreeMap<NodeId, u32>,
+    watch_until_tick: u64,
+    last_check: Option<Duration>,
+    quiet_checks: BTreeMap<NodeId, u32>,
     longest_stall: Duration,
     stalled_at: Duration,
     lenient_until: Duration,
 }
 
 impl Suspicion {
-    pub fn handle_entries(&mut self, pulse: u64) {
-        if pulse >= self.watch_until_pulse {
-            self.last_tick = None;
+    pub fn handle_entries(&mut self, tick: u64) {
+        if tick >= self.watch_until_tick {
+            self.last_check = None;
         }
-        self.watch_until_pulse = pulse + WATCH_PULSES;
+        self.watch_until_tick = tick + WATCH_TICKS;
     }
 
     /// Must come before `links` hears of the envelope.
     pub fn handle_envelope(&mut self, links: &Links, from: NodeId, boot: u64) {
-        self.quiet_ticks.entry(from).and_modify(|ticks| *ticks = 0);
+        self.quiet_checks.entry(from).and_modify(|checks| *checks = 0);
         if links.is_suspect(from) && links.boot_of(from) == Some(boot) {
-            self.lenient_until = self.last_tick.unwrap_or_default() + FALSE_ALARM_COUNTS_FOR;
+            self.lenient_until = self.last_check.unwrap_or_default() + FALSE_ALARM_COUNTS_FOR;
         }
     }
 
-    fn handle_tick(
+    fn handle_check(
         &mut self,
         links: &mut Links,
         others: impl Iterator<Item = NodeId>,
         is_connected: impl Fn(NodeId) -> bool,
         now: Duration,
     ) {
-        let stall = self.last_tick.replace(now).map_or(Duration::ZERO, |last| now - last);
-        let stall = stall.saturating_sub(TICK);
+        let stall = self.last_check.replace(now).map_or(Duration::ZERO, |last| now - last);
+        let stall = stall.saturating_sub(CHECK_PERIOD);
         if stall < LONGEST_STALL
             && (stall > self.longest_stall || now - self.stalled_at > STALL_COUNTS_FOR)
         {
             (self.longest_stall, self.stalled_at) = (stall, now);
         }
-        let patience = match now < self.lenient_until {
-            true => PULSE * SILENCE_PULSES as u32,
-            false => MIN_PATIENCE.max(self.longest_stall * PATIENCE_PER_STALL),
+        let timeout = match now < self.lenient_until {
+            true => TICK * SILENCE_TICKS as u32,
+            false => MIN_TIMEOUT.max(self.longest_stall * TIMEOUT_PER_STALL),
         };
         for voter in others {
-            let ticks = self.quiet_ticks.entry(voter).or_default();
-            *ticks = if links.is_in_touch(voter) { *ticks + 1 } else { 0 };
-            if TICK * *ticks >= patience || (*ticks >= ASK_TICKS && !is_connected(voter)) {
+            let checks = self.quiet_checks.entry(voter).or_default();
+            *checks = if links.is_in_touch(voter) { *checks + 1 } else { 0 };
+            if CHECK_PERIOD * *checks >= timeout || (*checks >= ASK_CHECKS && !is_connected(voter))
+            {
                 links.suspect(voter);
             }
-            if *ticks > 0 && ticks.is_multiple_of(ASK_TICKS) {
+            if *checks > 0 && checks.is_multiple_of(ASK_CHECKS) {
                 links.ask_for_envelope(voter);
             }
         }
@@ -97,16 +98,16 @@ impl Suspicion {
 }
 
 impl<M: Machine> Node<M> {
-    /// Whether [`Node::handle_tick`] should be called every [`TICK`].
-    pub fn wants_ticks(&self) -> bool {
-        self.cx.pulse < self.suspicion.watch_until_pulse && self.voters.contains(&self.cx.me)
+    /// Whether [`Node::handle_check`] should be called every [`CHECK_PERIOD`].
+    pub fn wants_checks(&self) -> bool {
+        self.cx.tick < self.suspicion.watch_until_tick && self.voters.contains(&self.cx.me)
     }
 
     /// `is_connected` says whether this node's connection to another is open.
-    pub fn handle_tick(&mut self, is_connected: impl Fn(NodeId) -> bool) {
+    pub fn handle_check(&mut self, is_connected: impl Fn(NodeId) -> bool) {
         let (me, now) = (self.cx.me, self.cx.shared.clock.uptime());
         let others = self.voters.iter().copied().filter(|&voter| voter != me);
-        self.suspicion.handle_tick(&mut self.cx.links, others.clone(), is_connected, now);
+        self.suspicion.handle_check(&mut self.cx.links, others.clone(), is_connected, now);
         let suspects: BTreeSet<_> = others.filter(|&it| self.cx.links.is_suspect(it)).collect();
         if suspects.is_empty() {
             return;

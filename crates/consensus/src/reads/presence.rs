@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::NodeId;
 use tokio::time::Instant;
 
-use crate::links::{BEAT_PULSES, SILENCE_PULSES};
+use crate::links::{BEAT_TICKS, SILENCE_TICKS};
 
-/// A longer gap between two pulses is a pause. A guess, above the stalls of a busy node.
+/// A longer gap between two ticks is a pause. A guess, above the stalls of a busy node.
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 
 /// What a node says of itself along with its stances. The default is that of a release which says nothing.
@@ -41,24 +41,24 @@ pub struct OwnPresence(Mutex<Kept>);
 #[derive(Debug, Default)]
 struct Kept {
     presence: Presence,
-    last_pulse: Option<Instant>,
-    drowsy_pulses: u64,
+    last_tick: Option<Instant>,
+    drowsy_ticks: u64,
 }
 
 impl Kept {
     fn has_paused(&self) -> bool {
-        self.last_pulse.is_some_and(|last| last.elapsed() > LONGEST_GAP)
+        self.last_tick.is_some_and(|last| last.elapsed() > LONGEST_GAP)
     }
 }
 
 impl OwnPresence {
-    pub fn handle_pulse(&self) {
+    pub fn handle_tick(&self) {
         let kept = &mut *self.0.lock();
-        kept.drowsy_pulses = match kept.has_paused() {
-            true => SILENCE_PULSES + BEAT_PULSES,
-            false => kept.drowsy_pulses.saturating_sub(1),
+        kept.drowsy_ticks = match kept.has_paused() {
+            true => SILENCE_TICKS + BEAT_TICKS,
+            false => kept.drowsy_ticks.saturating_sub(1),
         };
-        kept.last_pulse = Some(Instant::now());
+        kept.last_tick = Some(Instant::now());
     }
 
     pub fn set_generations(&self, generations: BTreeMap<NodeId, u64>) {
@@ -67,7 +67,7 @@ impl OwnPresence {
 
     pub fn read<R>(&self, read: impl FnOnce(&Presence) -> R) -> R {
         let kept = &mut *self.0.lock();
-        kept.presence.is_drowsy = kept.drowsy_pulses > 0 || kept.has_paused();
+        kept.presence.is_drowsy = kept.drowsy_ticks > 0 || kept.has_paused();
         read(&kept.presence)
     }
 }

@@ -76,7 +76,7 @@ impl<M: Machine> Replica<M> {
     pub(super) fn collect(&mut self, cx: &mut Context<M>) {
         self.collect_entries();
         self.notice_term(cx);
-        self.notice_reign(cx);
+        self.notice_leadership(cx);
         while !self.raft.msgs.is_empty() {
             let message = self.raft.msgs.remove(0);
             let to = node_id(message.to);

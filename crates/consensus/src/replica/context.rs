@@ -23,7 +23,7 @@ use crate::{Config, Limits, Mark, Placement};
 
 /// A node hands over once another voter has reached more learners for this long. Links mend a little
 /// apart when a learner or a region returns, and that should move no leader. Two seconds are a guess.
-const OUTREACHED_PULSES: u64 = 40;
+const OUTREACHED_TICKS: u64 = 40;
 
 pub struct Context<M> {
     pub me: NodeId,
@@ -53,16 +53,16 @@ pub struct Context<M> {
     /// Only to be read, by machines and snapshots.
     pub store: Arc<dyn Store>,
     /// How old the oldest write of the log was when a sync last ended.
-    pub sync_pulses: u64,
+    pub sync_ticks: u64,
     /// How old the running one is, if the other voters seem to be no quicker.
-    pub shared_stall_pulses: u64,
+    pub shared_stall_ticks: u64,
     /// How far the store's writes had come when it last said, and whether a log waits for them to settle.
     pub writes: Writes,
     pub needs_settling: bool,
     pub cache: Arc<Cache>,
     pub links: Links,
-    /// How many pulses there have been.
-    pub pulse: u64,
+    /// How many ticks there have been.
+    pub tick: u64,
     /// This machine's wall clock at the last of them.
     pub wall: Date,
     /// Whether this node would take on more leaderships.
@@ -71,8 +71,8 @@ pub struct Context<M> {
     /// of the learners, which only a leader feeds.
     pub is_leaving: bool,
     pub is_disk_stalled: bool,
-    pub outreached_pulses: u64,
-    /// The pulse until which it counts as catching up.
+    pub outreached_ticks: u64,
+    /// The tick until which it counts as catching up.
     pub lagging_until: u64,
     /// Whether that will take so long that readers had better ask another node.
     pub is_far_behind: bool,
@@ -123,8 +123,8 @@ impl<M> Context<M> {
             writes: store.writes(),
             needs_settling: false,
             store,
-            sync_pulses: 0,
-            shared_stall_pulses: 0,
+            sync_ticks: 0,
+            shared_stall_ticks: 0,
             cache: Arc::new(Cache::new(config.limits.cache_bytes)),
             links: Links::new(
                 me,
@@ -132,12 +132,12 @@ impl<M> Context<M> {
                 config.addresses.get(&me).cloned(),
                 config.limits.window_bytes,
             ),
-            pulse: 0,
+            tick: 0,
             wall: Date(0),
             willing: true,
             is_leaving: false,
             is_disk_stalled: false,
-            outreached_pulses: 0,
+            outreached_ticks: 0,
             lagging_until: 0,
             is_far_behind: false,
             wanted: HashMap::default(),
@@ -168,7 +168,7 @@ impl<M> Context<M> {
     }
 
     pub fn must_hand_over(&self) -> bool {
-        self.is_leaving || self.is_disk_stalled || self.outreached_pulses >= OUTREACHED_PULSES
+        self.is_leaving || self.is_disk_stalled || self.outreached_ticks >= OUTREACHED_TICKS
     }
 
     /// As many fetches as could fill one window.
@@ -177,8 +177,8 @@ impl<M> Context<M> {
         self.fetches.drain(..count).collect()
     }
 
-    /// A number below `bound` that differs between processes, groups and pulses.
+    /// A number below `bound` that differs between processes, groups and ticks.
     pub fn jitter(&self, group: GroupId, bound: u64) -> u64 {
-        self.wanted.hasher().hash_one((self.boot, group, self.pulse)) % bound
+        self.wanted.hasher().hash_one((self.boot, group, self.tick)) % bound
     }
 }

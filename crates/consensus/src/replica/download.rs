@@ -25,8 +25,8 @@ pub const MAX_DOWNLOADS: usize = 64;
 
 /// A pull is repeated this often, and given up after this long without an answer. Only the time
 /// counts in which the source is in touch.
-const REPEAT_PULSES: u64 = 8;
-const PATIENCE_PULSES: u64 = 200;
+const REPEAT_TICKS: u64 = 8;
+const TIMEOUT_TICKS: u64 = 200;
 
 pub struct Download {
     /// What the state will be. Until the first chunk has come, it is blank.
@@ -38,7 +38,7 @@ pub struct Download {
 }
 
 enum Stage {
-    /// Waiting, since a pulse, for the chunk that starts at a key.
+    /// Waiting, since a tick, for the chunk that starts at a key.
     Pulling { source: NodeId, from: Bytes, since: u64 },
     /// A chunk is on its way to the store.
     Writing { source: NodeId, next: Option<Bytes>, is_followed: bool },
@@ -81,11 +81,11 @@ impl<M: Machine> Replica<M> {
         self.keep_turn(cx);
         if self.download.is_none()
             && let Ok(slot) = cx.download_slots.clone().try_acquire_owned()
-            && cx.store.room().is_none_or(|room| cx.pacing.admit(self.group, cx.pulse, &room))
+            && cx.store.room().is_none_or(|room| cx.pacing.admit(self.group, cx.tick, &room))
         {
             tracing::debug!(group = %self.group, %from, "pulling a snapshot");
             let checkpoint = self.next_checkpoint(Applied::default());
-            let stage = Stage::Pulling { source: from, from: Bytes::new(), since: cx.pulse };
+            let stage = Stage::Pulling { source: from, from: Bytes::new(), since: cx.tick };
             self.download =
                 Some(Download { checkpoint, stage, early: VecDeque::new(), _slot: Some(slot) });
             self.keep_turn(cx);
@@ -96,7 +96,7 @@ impl<M: Machine> Replica<M> {
     fn keep_turn(&self, cx: &mut Context<M>) {
         match self.is_blank() {
             true => cx.pacing.forget(self.group),
-            false => cx.pacing.note(self.group, cx.pulse, self.download.is_some()),
+            false => cx.pacing.note(self.group, cx.tick, self.download.is_some()),
         }
     }
 
@@ -148,7 +148,7 @@ impl<M: Machine> Replica<M> {
         let Some(Download { stage, early, .. }) = &mut self.download else { return };
         let (written, early) = (std::mem::replace(stage, Stage::Whole), std::mem::take(early));
         let Stage::Writing { source, next: Some(from), is_followed } = written else { return };
-        *stage = Stage::Pulling { source, from, since: cx.pulse };
+        *stage = Stage::Pulling { source, from, since: cx.tick };
         early.into_iter().for_each(|chunk| self.handle_chunk(cx, source, chunk));
         if !is_followed {
             self.pull(cx);
@@ -167,9 +167,9 @@ impl<M: Machine> Replica<M> {
             if leader != Some(*source) && (leader.is_some() || is_voter) {
                 self.abandon_download(cx);
             }
-        } else if cx.pulse - *since >= PATIENCE_PULSES {
+        } else if cx.tick - *since >= TIMEOUT_TICKS {
             self.abandon_download(cx);
-        } else if (cx.pulse - *since).is_multiple_of(REPEAT_PULSES) {
+        } else if (cx.tick - *since).is_multiple_of(REPEAT_TICKS) {
             self.pull(cx);
         }
     }

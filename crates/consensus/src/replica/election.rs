@@ -6,29 +6,29 @@
 use raft::StateRole;
 use tidewater_protocol::NodeId;
 
-use super::steering::STEADY_PULSES;
+use super::steering::STEADY_TICKS;
 use super::{Context, Replica, raft_id};
 use crate::Machine;
-use crate::history::LEAP_TERMS;
-use crate::links::SILENCE_PULSES;
+use crate::history::JUMP_TERMS;
+use crate::links::SILENCE_TICKS;
 use crate::message::Message;
 
 /// How long each voter has to win before the next one stands.
-const TURN_PULSES: u64 = 2;
+const TURN_TICKS: u64 = 2;
 
 /// A voter that has heard its leader this recently lends no hand to replace it.
-const LOYAL_PULSES: u64 = 5;
+const LOYAL_TICKS: u64 = 5;
 
 /// How long an election is given. It doubles with each term that brings no leader, in case disks
 /// are slow.
-const ELECTION_PULSES: u64 = 3;
+const ELECTION_TICKS: u64 = 3;
 const MAX_DOUBLINGS: u64 = 4;
 
 pub struct Timers {
     /// How long no leader has been heard.
-    silent_pulses: u64,
+    silent_ticks: u64,
     /// How long an election that is under way still has.
-    wait_pulses: u64,
+    wait_ticks: u64,
     seen_term: u64,
     /// The last term that is known to have had a leader.
     led_term: u64,
@@ -36,7 +36,7 @@ pub struct Timers {
 
 impl Timers {
     pub fn new(term: u64) -> Timers {
-        Timers { silent_pulses: 0, wait_pulses: 0, seen_term: term, led_term: term }
+        Timers { silent_ticks: 0, wait_ticks: 0, seen_term: term, led_term: term }
     }
 
     pub fn hear_leader(&mut self, term: u64) {
@@ -45,12 +45,12 @@ impl Timers {
 
     /// How long ago the leader of `term` was heard, if nothing has been heard of an election since.
     pub fn since_leader(&self, term: u64) -> Option<u64> {
-        (self.wait_pulses == 0 && self.seen_term == term && self.led_term == term)
-            .then_some(self.silent_pulses)
+        (self.wait_ticks == 0 && self.seen_term == term && self.led_term == term)
+            .then_some(self.silent_ticks)
     }
 
-    pub fn resume(&mut self, silent_pulses: u64) {
-        self.silent_pulses = silent_pulses;
+    pub fn resume(&mut self, silent_ticks: u64) {
+        self.silent_ticks = silent_ticks;
     }
 }
 
@@ -66,17 +66,17 @@ impl<M: Machine> Replica<M> {
             }
             return;
         }
-        self.timers.silent_pulses += 1;
-        self.timers.wait_pulses = self.timers.wait_pulses.saturating_sub(1);
-        if self.timers.silent_pulses < SILENCE_PULSES {
+        self.timers.silent_ticks += 1;
+        self.timers.wait_ticks = self.timers.wait_ticks.saturating_sub(1);
+        if self.timers.silent_ticks < SILENCE_TICKS {
             return;
         }
         self.raft.leader_id = raft::INVALID_ID;
         let has_majority = self.members().has_majority(|voter| cx.links.is_in_touch(voter));
         if !has_majority || !self.may_stand() {
             // The turns start from the moment at which there can be an election.
-            self.timers.silent_pulses = SILENCE_PULSES - 1;
-        } else if self.timers.wait_pulses == 0 && self.is_my_turn(cx) {
+            self.timers.silent_ticks = SILENCE_TICKS - 1;
+        } else if self.timers.wait_ticks == 0 && self.is_my_turn(cx) {
             self.wait_for_election(cx);
             self.stand(cx);
         }
@@ -87,9 +87,9 @@ impl<M: Machine> Replica<M> {
     pub fn hasten_election(&mut self, cx: &mut Context<M>) {
         if self.leader().is_some() {
             self.raft.leader_id = raft::INVALID_ID;
-            self.timers.silent_pulses = SILENCE_PULSES;
+            self.timers.silent_ticks = SILENCE_TICKS;
         }
-        let is_free = self.timers.wait_pulses == 0 || self.raft.state == StateRole::PreCandidate;
+        let is_free = self.timers.wait_ticks == 0 || self.raft.state == StateRole::PreCandidate;
         if is_free && self.may_stand() && self.is_my_turn(cx) {
             self.stand(cx);
         }
@@ -119,7 +119,7 @@ impl<M: Machine> Replica<M> {
         self.raft.raft_log.maybe_commit(commit, term);
         (self.needed_after, self.heard_commit) = (needed_after, commit);
         if self.download.is_some() {
-            cx.lagging_until = cx.pulse + STEADY_PULSES;
+            cx.lagging_until = cx.tick + STEADY_TICKS;
         }
     }
 
@@ -143,9 +143,9 @@ impl<M: Machine> Replica<M> {
             Message::RequestVote { last, .. } => {
                 if last >= self.tail().last() {
                     self.wait_for_election(cx);
-                } else if self.timers.silent_pulses >= SILENCE_PULSES {
+                } else if self.timers.silent_ticks >= SILENCE_TICKS {
                     // The candidate is refused, so its turn need not be waited out.
-                    self.timers.silent_pulses += TURN_PULSES;
+                    self.timers.silent_ticks += TURN_TICKS;
                 }
                 true
             }
@@ -159,7 +159,7 @@ impl<M: Machine> Replica<M> {
     /// A new term without a leader means that someone is standing.
     pub(super) fn notice_term(&mut self, cx: &Context<M>) {
         let seen_term = std::mem::replace(&mut self.timers.seen_term, self.raft.term);
-        if self.raft.term >= seen_term + LEAP_TERMS {
+        if self.raft.term >= seen_term + JUMP_TERMS {
             // The terms that were skipped are no elections that failed.
             self.timers.led_term = self.raft.term;
         }
@@ -194,7 +194,7 @@ impl<M: Machine> Replica<M> {
 
     fn is_loyal(&self) -> bool {
         self.raft.state == StateRole::Leader
-            || (self.leader().is_some() && self.timers.silent_pulses < LOYAL_PULSES)
+            || (self.leader().is_some() && self.timers.silent_ticks < LOYAL_TICKS)
     }
 
     /// Voters that are willing to lead go first, and those that cannot stand take no turn.
@@ -205,13 +205,13 @@ impl<M: Machine> Replica<M> {
         order.retain(|&voter| cx.links.is_in_touch(voter) && !cx.links.is_suspect(voter));
         order.sort_by_key(|&voter| !is_willing(voter));
         let turns = order.iter().take_while(|&&voter| voter != cx.me).count() as u64;
-        self.timers.silent_pulses >= SILENCE_PULSES + turns * TURN_PULSES
+        self.timers.silent_ticks >= SILENCE_TICKS + turns * TURN_TICKS
     }
 
     fn wait_for_election(&mut self, cx: &Context<M>) {
         let doublings = MAX_DOUBLINGS.min(self.raft.term.saturating_sub(self.timers.led_term));
-        let pulses = (ELECTION_PULSES << doublings) + cx.jitter(self.group, ELECTION_PULSES + 1);
+        let ticks = (ELECTION_TICKS << doublings) + cx.jitter(self.group, ELECTION_TICKS + 1);
         // The candidate syncs its vote and then the voters sync theirs, and each may find a write under way.
-        self.timers.wait_pulses = pulses + doublings * cx.sync_pulses;
+        self.timers.wait_ticks = ticks + doublings * cx.sync_ticks;
     }
 }

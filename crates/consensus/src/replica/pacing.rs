@@ -20,7 +20,7 @@ const WAVE_SHARE: u64 = 3;
 const RESERVE_BYTES: u64 = 128 << 20;
 
 /// A group holds up no others once no leader has offered it a snapshot for this long. Five seconds are a guess.
-const TURN_PULSES: u64 = 100;
+const TURN_TICKS: u64 = 100;
 
 #[derive(Default)]
 pub struct Pacing {
@@ -47,8 +47,8 @@ enum Stage {
 
 impl Pacing {
     /// Notes that a group's state is to be replaced, and whether that has begun.
-    pub fn note(&mut self, group: GroupId, pulse: u64, has_begun: bool) {
-        self.turns.insert(group.number(), Turn { offered_at: pulse, has_begun });
+    pub fn note(&mut self, group: GroupId, tick: u64, has_begun: bool) {
+        self.turns.insert(group.number(), Turn { offered_at: tick, has_begun });
     }
 
     pub fn forget(&mut self, group: GroupId) {
@@ -56,7 +56,7 @@ impl Pacing {
     }
 
     /// Whether `group` may begin to pull, in which case it must. One that has not been noted has no state.
-    pub fn admit(&mut self, group: GroupId, pulse: u64, room: &Room) -> bool {
+    pub fn admit(&mut self, group: GroupId, tick: u64, room: &Room) -> bool {
         let (number, is_full) =
             (group.number(), room.free_bytes < RESERVE_BYTES.min(room.held_bytes / 2));
         if !room.is_short() || !self.turns.contains_key(&number) {
@@ -71,7 +71,7 @@ impl Pacing {
             Stage::Wave(first, last) => (first.min(number), last.max(number)),
             Stage::Reclaiming => return false,
         };
-        let next = self.live_turns(pulse).next().map_or(first, |(&next, _)| next.min(first));
+        let next = self.live_turns(tick).next().map_or(first, |(&next, _)| next.min(first));
         let key =
             |number, generation| Some(state_prefix(GroupId::from_number(number)?, generation));
         let keys = key(next, 0).zip(key(last, u32::MAX)).unwrap_or_default();
@@ -85,9 +85,9 @@ impl Pacing {
     }
 
     /// Whether the store must now give back the room of a wave. No old state may be left to erase.
-    pub fn poll_reclaim(&mut self, pulse: u64) -> bool {
+    pub fn poll_reclaim(&mut self, tick: u64) -> bool {
         let is_due = matches!(self.stage, Stage::Wave(..))
-            && !self.live_turns(pulse).any(|(_, turn)| turn.has_begun);
+            && !self.live_turns(tick).any(|(_, turn)| turn.has_begun);
         if is_due {
             self.stage = Stage::Reclaiming;
         }
@@ -98,8 +98,8 @@ impl Pacing {
         self.stage = Stage::Between;
     }
 
-    fn live_turns(&self, pulse: u64) -> impl Iterator<Item = (&u32, &Turn)> {
-        self.turns.iter().filter(move |(_, turn)| pulse - turn.offered_at < TURN_PULSES)
+    fn live_turns(&self, tick: u64) -> impl Iterator<Item = (&u32, &Turn)> {
+        self.turns.iter().filter(move |(_, turn)| tick - turn.offered_at < TURN_TICKS)
     }
 }
 
@@ -116,7 +116,7 @@ mod tests {
     }
 
     /// Offers snapshots to some of ten states, on a disk with room for `spare` more. Returns those that begin.
-    fn offer(pacing: &mut Pacing, shards: &[u16], pulse: u64, spare: u64) -> Vec<u16> {
+    fn offer(pacing: &mut Pacing, shards: &[u16], tick: u64, spare: u64) -> Vec<u16> {
         let table = |it| (state_prefix(shard(it), 0)..=state_prefix(shard(it), 1), STATE_BYTES);
         let (free_bytes, held_bytes) = (spare * STATE_BYTES, 10 * STATE_BYTES);
         let room = Room {
@@ -126,18 +126,18 @@ mod tests {
             ..Room::default()
         };
         let begins = |&it: &u16| {
-            pacing.note(shard(it), pulse, false);
-            let has_begun = pacing.admit(shard(it), pulse, &room);
-            pacing.note(shard(it), pulse, has_begun);
+            pacing.note(shard(it), tick, false);
+            let has_begun = pacing.admit(shard(it), tick, &room);
+            pacing.note(shard(it), tick, has_begun);
             has_begun
         };
         shards.iter().copied().filter(begins).collect()
     }
 
-    fn end_wave(pacing: &mut Pacing, installed: &[u16], pulse: u64) {
+    fn end_wave(pacing: &mut Pacing, installed: &[u16], tick: u64) {
         installed.iter().for_each(|&it| pacing.forget(shard(it)));
-        assert!(pacing.poll_reclaim(pulse) && !pacing.poll_reclaim(pulse));
-        assert_eq!(offer(pacing, &[9], pulse, 19), [], "the room is not back yet");
+        assert!(pacing.poll_reclaim(tick) && !pacing.poll_reclaim(tick));
+        assert_eq!(offer(pacing, &[9], tick, 19), [], "the room is not back yet");
         pacing.handle_reclaimed();
     }
 
@@ -145,7 +145,7 @@ mod tests {
     fn with_ample_room_all_states_are_replaced_at_once() {
         let mut pacing = Pacing::default();
         assert_eq!(offer(&mut pacing, &[7, 0, 9], 0, 20), [7, 0, 9]);
-        assert!(!pacing.poll_reclaim(TURN_PULSES));
+        assert!(!pacing.poll_reclaim(TURN_TICKS));
     }
 
     #[test]
@@ -162,7 +162,7 @@ mod tests {
 
         assert_eq!(offer(pacing, &[2, 3], 0, 1), [], "the disk is full");
         assert_eq!(offer(pacing, &[3, 2], 0, 2), [2], "one goes ahead, though it is too large");
-        end_wave(pacing, &[], TURN_PULSES);
-        assert_eq!(offer(pacing, &[5], TURN_PULSES, 2), [5], "those before it have no leader");
+        end_wave(pacing, &[], TURN_TICKS);
+        assert_eq!(offer(pacing, &[5], TURN_TICKS, 2), [5], "those before it have no leader");
     }
 }

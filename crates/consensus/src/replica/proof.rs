@@ -15,7 +15,7 @@
 //! * or an operator's word, which ends a survey early.
 //!
 //! Unless most voters are sure of their logs, they may all have lost the same entries without knowing
-//! it. So such a survey ends with a leap to terms that those entries cannot have had (`history.rs`).
+//! it. So such a survey ends with a jump to terms that those entries cannot have had (`history.rs`).
 //! It also waits for a quorum of *witnesses*, and until some log has the last entry that any of them knows to be
 //! committed. Witnesses are the other nodes in reach, such as learners and storage nodes. Their word can only refuse a proof.
 //! A proof that rests on trusted marks takes it as its floor, since the marks may have been restored with the log.
@@ -28,19 +28,19 @@ use tidewater_protocol::planted::{self, Bug};
 
 use super::{Context, Replica};
 use crate::Machine;
-use crate::history::LEAP_TERMS;
+use crate::history::JUMP_TERMS;
 use crate::layout::{FOUNDING, Proof};
 use crate::members::Members;
 use crate::message::{MAX_NUMBER, Message, Position, Report};
 use crate::payload::Payload;
 
 /// How often a survey is repeated while its floor stands in the way of an election.
-const RESURVEY_PULSES: u64 = 10;
+const RESURVEY_TICKS: u64 = 10;
 
-/// A leap ends at random within this many terms, which keeps two apart if the wall clock does not.
+/// A term jump ends at random within this many terms, which keeps two apart if the wall clock does not.
 /// It also skips at least as many, since versions of the cluster map tell terms apart only by the million.
-const LEAP_SPREAD_TERMS: u64 = 1 << 20;
-const _: () = assert!(LEAP_SPREAD_TERMS >= LEAP_TERMS);
+const JUMP_SPREAD_TERMS: u64 = 1 << 20;
+const _: () = assert!(JUMP_SPREAD_TERMS >= JUMP_TERMS);
 
 impl<M: Machine> Replica<M> {
     /// Its proof, once that can be relied on: a voter's may rest on a mark that most voters would contradict.
@@ -116,7 +116,7 @@ impl<M: Machine> Replica<M> {
         if !self.is_unsure() || self.has_diverged {
             return self.reports.clear();
         }
-        let is_due = cx.pulse.is_multiple_of(RESURVEY_PULSES);
+        let is_due = cx.tick.is_multiple_of(RESURVEY_TICKS);
         if is_due {
             self.tell_leader(cx);
         }
@@ -182,11 +182,11 @@ impl<M: Machine> Replica<M> {
         (!self.has_diverged).then_some((term, index))
     }
 
-    /// A leap past that entry's term has settled whether it is lost. So an operator's word holds even if the power goes
+    /// A jump past that entry's term has settled whether it is lost. So an operator's word holds even if the power goes
     /// before the first entry that follows it.
     fn witnessed(&self, cx: &Context<M>) -> Position {
         let entry = cx.witnessed.as_ref().and_then(|all| all.get(&self.group));
-        let entry = entry.filter(|(term, _)| self.raft.term.saturating_sub(*term) < LEAP_TERMS);
+        let entry = entry.filter(|(term, _)| self.raft.term.saturating_sub(*term) < JUMP_TERMS);
         entry.map_or_else(Position::default, |&(term, index)| Position { term, index })
     }
 
@@ -210,7 +210,7 @@ impl<M: Machine> Replica<M> {
                 self.accept_reports(cx);
             }
             if self.proof.is_some() && self.leader().is_none() {
-                self.leap(cx);
+                self.jump_term(cx);
                 self.has_lost = false;
                 return true;
             }
@@ -221,14 +221,14 @@ impl<M: Machine> Replica<M> {
     /// Goes on in a far later term. Another replica may still hold entries that the voters have lost.
     /// If their terms were used again, it would mistake them for the new entries at the same indexes.
     ///
-    /// The lost entries may have had leaps of their own. The wall clock, in microseconds, takes this
+    /// The lost entries may have had term jumps of their own. The wall clock, in microseconds, takes this
     /// one beyond those, so that the new history also wins elections against the old. So do the
     /// durable mark and the witnesses, if the clock has been set back.
-    fn leap(&mut self, cx: &mut Context<M>) {
+    fn jump_term(&mut self, cx: &mut Context<M>) {
         let by_wall = tidewater_protocol::PrimaryEpoch::split(self.raft.term).0.term_at(cx.wall);
         let known = self.witnessed(cx).term.max(cx.marked_term).min(MAX_NUMBER / 2);
-        let least = by_wall.max(self.raft.term.max(known) + LEAP_SPREAD_TERMS);
-        let term = least + cx.jitter(self.group, LEAP_SPREAD_TERMS);
+        let least = by_wall.max(self.raft.term.max(known) + JUMP_SPREAD_TERMS);
+        let term = least + cx.jitter(self.group, JUMP_SPREAD_TERMS);
         self.raft.become_follower(term, raft::INVALID_ID);
         self.collect(cx);
     }
@@ -295,16 +295,16 @@ impl<M: Machine> Replica<M> {
         let (are_sure, is_behind) = (self.most_are_sure(), self.lacks_what_was_witnessed(cx));
         let is_unopposed = are_sure || (cx.has_witness_quorum && !is_behind);
         if (is_unopposed && !self.most_have_lost()) || (cx.may_found && self.finds_no_past()) {
-            let must_leap =
+            let must_jump =
                 self.proof.is_none() && !are_sure && (is_behind || !self.finds_no_past());
             self.accept_reports(cx);
-            if must_leap {
-                self.leap(cx);
+            if must_jump {
+                self.jump_term(cx);
             }
         }
     }
 
-    /// Whether most voters have lost nothing, or have been through a survey and its leap already.
+    /// Whether most voters have lost nothing, or have been through a survey and its term jump already.
     fn most_are_sure(&self) -> bool {
         let is_sure = |voter| self.reports.get(&voter).is_some_and(|report| report.is_sure);
         self.newest_members().placement.has_majority(is_sure)

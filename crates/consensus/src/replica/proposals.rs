@@ -13,7 +13,7 @@ use crate::payload::Payload;
 
 /// While nobody is known to lead, a proposal waits this long, so that its caller can be told of the
 /// winner at once instead of guessing when to try again.
-const PARK_PULSES: u64 = 5;
+const PARK_TICKS: u64 = 5;
 
 /// A leader takes no more while it has this much that is not applied.
 const MAX_UNAPPLIED_ENTRIES: u64 = 8192;
@@ -49,7 +49,7 @@ impl<M: Machine> Proposal<M> {
 }
 
 pub struct Proposals<M: Machine> {
-    /// Not in the log, each with the pulse at which it came.
+    /// Not in the log, each with the tick at which it came.
     parked: VecDeque<(u64, Proposal<M>)>,
     logged: VecDeque<(Position, Proposal<M>)>,
 }
@@ -77,7 +77,7 @@ impl<M: Machine> Proposals<M> {
 
 impl<M: Machine> Replica<M> {
     pub fn handle_proposal(&mut self, cx: &Context<M>, proposal: Proposal<M>) {
-        self.proposals.parked.push_back((cx.pulse, proposal));
+        self.proposals.parked.push_back((cx.tick, proposal));
         self.unpark_proposals(cx);
     }
 
@@ -85,7 +85,7 @@ impl<M: Machine> Replica<M> {
     pub(super) fn unpark_proposals(&mut self, cx: &Context<M>) {
         let (is_open, hint) = (self.is_open(), self.other_leader());
         let is_settled = is_open || hint.is_some() || !self.is_voter();
-        let is_due = |(since, _): &mut (u64, _)| is_settled || cx.pulse - *since >= PARK_PULSES;
+        let is_due = |(since, _): &mut (u64, _)| is_settled || cx.tick - *since >= PARK_TICKS;
         while let Some((_, mut proposal)) = self.proposals.parked.pop_front_if(is_due) {
             if self.is_blank() {
                 proposal.fail(RpcError::NotHere);
@@ -105,7 +105,7 @@ impl<M: Machine> Replica<M> {
 
     /// Whether it leads, and is not handing over.
     pub(super) fn is_open(&self) -> bool {
-        self.reign.as_ref().is_some_and(|reign| reign.hand_over.is_none())
+        self.leadership.as_ref().is_some_and(|leadership| leadership.hand_over.is_none())
     }
 
     pub(super) fn other_leader(&self) -> Option<NodeId> {

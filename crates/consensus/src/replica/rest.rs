@@ -1,4 +1,4 @@
-//! When a pulse would do nothing for a replica (see `node/resting.rs`).
+//! When a tick would do nothing for a replica (see `node/resting.rs`).
 
 use tidewater_protocol::NodeId;
 
@@ -16,7 +16,7 @@ pub struct Rest {
 
 pub enum Duty {
     Lead(Nodes),
-    Follow { leader: NodeId, silent_pulses: u64 },
+    Follow { leader: NodeId, silent_ticks: u64 },
 }
 
 impl<M: Machine> Replica<M> {
@@ -36,7 +36,7 @@ impl<M: Machine> Replica<M> {
         let duty = match self.other_leader() {
             _ if !is_idle => return None,
             Some(leader) => {
-                Duty::Follow { leader, silent_pulses: self.timers.since_leader(self.raft.term)? }
+                Duty::Follow { leader, silent_ticks: self.timers.since_leader(self.raft.term)? }
             }
             None if self.is_established()
                 && self.is_open()
@@ -49,12 +49,12 @@ impl<M: Machine> Replica<M> {
         Some(Rest { term: self.raft.term, commit, needed_after: self.needed_after, duty })
     }
 
-    /// Does what the pulses of its rest would have done.
+    /// Does what the ticks of its rest would have done.
     pub fn end_rest(&mut self, cx: &Context<M>, rest: Rest) {
         assert_eq!((rest.term, rest.commit), (self.raft.term, self.tail().last().index));
         match rest.duty {
             Duty::Lead(_) => self.restart_leader_timers(cx),
-            Duty::Follow { silent_pulses, .. } => self.timers.resume(silent_pulses),
+            Duty::Follow { silent_ticks, .. } => self.timers.resume(silent_ticks),
         }
     }
 }

@@ -92,7 +92,8 @@ impl<M: Machine> Replica<M> {
 
     /// The followers that this log can serve, now or once they have their snapshot.
     fn served_followers(&self) -> impl Iterator<Item = (&NodeId, &Follower)> {
-        let (cut, followers) = (self.tail().cut(), self.reign.iter().flat_map(|it| &it.followers));
+        let (cut, followers) =
+            (self.tail().cut(), self.leadership.iter().flat_map(|it| &it.followers));
         followers.filter(move |(_, follower)| follower.needs_after >= cut.index)
     }
 }

@@ -9,11 +9,11 @@ use crate::payload::Payload;
 use crate::{Machine, Placement};
 
 /// Leadership moves only after this long, and only to a node that has been willing for as long.
-pub const STEADY_PULSES: u64 = 20;
+pub const STEADY_TICKS: u64 = 20;
 
 /// A hand-over that takes this long is given up, and not tried again for a while.
-const HAND_OVER_PULSES: u64 = 4;
-const HAND_OVER_REST_PULSES: u64 = 100;
+const HAND_OVER_TICKS: u64 = 4;
+const HAND_OVER_REST_TICKS: u64 = 100;
 
 /// A follower this close to the commit index is caught up.
 const CAUGHT_UP_ENTRIES: u64 = 256;
@@ -28,7 +28,7 @@ const LAGGING_ENTRIES: u64 = 1024;
 const FAR_BEHIND_ENTRIES: u64 = 4096;
 
 /// How often a replica that is not wanted asks whether it has been removed.
-const LEAVE_PULSES: u64 = 10;
+const LEAVE_TICKS: u64 = 10;
 
 /// While a leader hands over it parks new proposals, and finishes those it has. So none is lost.
 pub struct HandOver {
@@ -43,27 +43,27 @@ impl<M> Context<M> {
     pub fn handle_lag(&mut self, entries: u64) {
         self.is_far_behind = entries > FAR_BEHIND_ENTRIES;
         if entries > LAGGING_ENTRIES {
-            self.lagging_until = self.pulse + STEADY_PULSES;
+            self.lagging_until = self.tick + STEADY_TICKS;
         }
     }
 }
 
 impl<M: Machine> Replica<M> {
     pub(super) fn steer(&mut self, cx: &mut Context<M>) {
-        if self.is_unwanted(cx) && cx.pulse.is_multiple_of(LEAVE_PULSES) {
+        if self.is_unwanted(cx) && cx.tick.is_multiple_of(LEAVE_TICKS) {
             let voters = self.wanted(cx).voters.clone();
             voters
                 .into_iter()
                 .for_each(|node| cx.links.call_on(node, self.group, Message::RecoveryRequest));
         }
-        let Some(reign) = &mut self.reign else { return };
-        let is_late = |hand_over: &mut HandOver| cx.pulse - hand_over.started_at > HAND_OVER_PULSES;
-        if reign.hand_over.take_if(is_late).is_some() {
-            reign.settled_at = cx.pulse + HAND_OVER_REST_PULSES;
+        let Some(leadership) = &mut self.leadership else { return };
+        let is_late = |hand_over: &mut HandOver| cx.tick - hand_over.started_at > HAND_OVER_TICKS;
+        if leadership.hand_over.take_if(is_late).is_some() {
+            leadership.settled_at = cx.tick + HAND_OVER_REST_TICKS;
             return;
         }
         let is_free =
-            (cx.pulse >= reign.settled_at && !self.should_stay(cx)) || cx.must_hand_over();
+            (cx.tick >= leadership.settled_at && !self.should_stay(cx)) || cx.must_hand_over();
         // A change made before the term has committed anything could undo an earlier leader's.
         let may_change = self.is_established() && !self.raft.has_pending_conf();
         // A leader that cannot apply would never get that far, so it hands over as it is.
@@ -77,8 +77,8 @@ impl<M: Machine> Replica<M> {
         if may_change && let Some(next) = toward_wanted() {
             self.raft.pending_conf_index = self.append(&Payload::Members(next));
         } else if is_free && let Some(to) = self.successor(cx) {
-            let hand_over = HandOver { to, started_at: cx.pulse, is_sent: false };
-            self.reign.as_mut().expect("it leads").hand_over = Some(hand_over);
+            let hand_over = HandOver { to, started_at: cx.tick, is_sent: false };
+            self.leadership.as_mut().expect("it leads").hand_over = Some(hand_over);
         }
     }
 
@@ -98,9 +98,9 @@ impl<M: Machine> Replica<M> {
     /// A leader whose disk hangs cannot give those, and does not wait to.
     pub(super) fn finish_hand_over(&mut self, cx: &mut Context<M>) {
         let (last, applied) = (self.tail().last().index, self.applied_index());
-        if let Some(reign) = &mut self.reign
-            && let Some(HandOver { to, is_sent: is_sent @ false, .. }) = &mut reign.hand_over
-            && reign.followers.get(to).is_some_and(|follower| follower.holds == last)
+        if let Some(leadership) = &mut self.leadership
+            && let Some(HandOver { to, is_sent: is_sent @ false, .. }) = &mut leadership.hand_over
+            && leadership.followers.get(to).is_some_and(|follower| follower.holds == last)
             && (applied == last || cx.is_disk_stalled)
         {
             *is_sent = true;
@@ -110,9 +110,10 @@ impl<M: Machine> Replica<M> {
 
     /// Whether a node that is stopping should still wait for this group to get another leader.
     pub fn could_hand_over(&self, cx: &Context<M>) -> bool {
-        let has_heir = || self.members().voters.iter().any(|&node| cx.links.is_willing(node, 0));
+        let has_successor =
+            || self.members().voters.iter().any(|&node| cx.links.is_willing(node, 0));
         // A successor may need this node's vote, so the wait goes on until it has won.
-        self.is_voter() && self.other_leader().is_none() && has_heir()
+        self.is_voter() && self.other_leader().is_none() && has_successor()
     }
 
     /// Drops the replica if it is not wanted, and a leader that knows all it knows has removed it.
@@ -152,16 +153,17 @@ impl<M: Machine> Replica<M> {
     fn is_ready(&self, cx: &Context<M>, node: NodeId) -> bool {
         let behind = self.committed_index().saturating_sub(CAUGHT_UP_ENTRIES);
         let needed = behind.max(self.tail().cut().index);
-        let follower = self.reign.as_ref().and_then(|reign| reign.followers.get(&node));
+        let follower =
+            self.leadership.as_ref().and_then(|leadership| leadership.followers.get(&node));
         cx.links.is_in_touch(node) && follower.is_some_and(|f| f.is_proven && f.holds >= needed)
     }
 
     /// The first voter in the order of succession that is fit to lead, unless that is this one.
     fn successor(&self, cx: &Context<M>) -> Option<NodeId> {
-        let steady_pulses = if cx.must_hand_over() { 0 } else { STEADY_PULSES };
+        let steady_ticks = if cx.must_hand_over() { 0 } else { STEADY_TICKS };
         let is_fit = |&node: &NodeId| match node == cx.me {
             true => !cx.must_hand_over(),
-            false => cx.links.is_willing(node, steady_pulses) && self.is_ready(cx, node),
+            false => cx.links.is_willing(node, steady_ticks) && self.is_ready(cx, node),
         };
         let voters = self.wanted(cx).succession(self.group);
         let mut voters = voters.filter(|node| self.members().voters.contains(node));

@@ -13,7 +13,7 @@ use crate::message::{Chunk, Message};
 
 /// A snapshot that nobody has pulled for a minute is dropped. A shorter outage of the link does not
 /// waste what has been sent, and a longer one would keep old versions in the store.
-const IDLE_PULSES: u64 = 1200;
+const IDLE_TICKS: u64 = 1200;
 
 pub struct Upload {
     snapshot: Arc<Snapshot>,
@@ -73,8 +73,8 @@ impl<M: Machine> Replica<M> {
                 credit_bytes: 0,
             }
         });
-        upload.pulled_at = cx.pulse;
-        if let Some(follower) = self.reign.as_mut().and_then(|it| it.followers.get_mut(&to)) {
+        upload.pulled_at = cx.tick;
+        if let Some(follower) = self.leadership.as_mut().and_then(|it| it.followers.get_mut(&to)) {
             (follower.needs_after, follower.snapshot_bytes) = (upload.index(), upload.sent_bytes);
         }
         // On a narrow link a pull is repeated before its chunk arrives, and copies would crowd it.
@@ -113,6 +113,6 @@ impl<M: Machine> Replica<M> {
     }
 
     pub(super) fn expire_uploads(&mut self, cx: &Context<M>) {
-        self.uploads.retain(|_, upload| cx.pulse - upload.pulled_at < IDLE_PULSES);
+        self.uploads.retain(|_, upload| cx.tick - upload.pulled_at < IDLE_TICKS);
     }
 }

@@ -18,10 +18,10 @@ use super::ledger::{Ledger, Witness};
 use crate::applier::{Batch, Progress};
 use crate::group::Shared;
 use crate::job::Job;
-use crate::links::PULSE;
+use crate::links::TICK;
 use crate::memory::MemoryDisks;
 use crate::message::{Envelope, Message};
-use crate::node::{Node, TICK};
+use crate::node::{CHECK_PERIOD, Node};
 use crate::reads::{Ask, RETRY_PERIOD, ReadIndexResponse, Reads, RoundId};
 use crate::{Config, Disks, Limits, Placement};
 
@@ -129,7 +129,7 @@ pub struct Process {
     /// Batches that will run in the next turn, and those that have run, with when the node will hear.
     batches: Vec<Batch<Ledger>>,
     applied: Vec<(u64, Result<Vec<Progress>, KvError>)>,
-    next_pulse_ms: u64,
+    next_tick_ms: u64,
 }
 
 pub fn placement(version: u64, voters: &[u32], learners: &[u32]) -> Placement {
@@ -186,7 +186,7 @@ impl Cluster {
         let (disks, shared) = (self.server(id).disks.open(), Arc::new(Shared::new()));
         let (boot, load) = (self.rng.random(), self.witness.loader());
         let node = Node::recover(&config, &disks, boot, shared.clone(), load).unwrap();
-        let (inbox, jobs, next_pulse_ms) = (Vec::new(), Vec::new(), self.now_ms);
+        let (inbox, jobs, next_tick_ms) = (Vec::new(), Vec::new(), self.now_ms);
         let reads = Arc::new(Reads::new(NodeId(id)));
         let (readers, batches, applied) = Default::default();
         let server = self.server(id);
@@ -201,7 +201,7 @@ impl Cluster {
             jobs,
             batches,
             applied,
-            next_pulse_ms,
+            next_tick_ms,
         });
         server.is_paused = false;
     }
@@ -281,7 +281,7 @@ impl Server {
     ) -> Result<(), KvError> {
         let Some(process) = &mut self.process else { return Ok(()) };
         process.confirm(id, now_ms, sent);
-        let Process { node, disks, inbox, jobs, batches, applied, next_pulse_ms, .. } = process;
+        let Process { node, disks, inbox, jobs, batches, applied, next_tick_ms, .. } = process;
         let wall = Date(EPOCH.0 + (now_ms as i64 + self.wall_error_s * 1000) * 1_000_000);
         let is_stuck = |job: &Job| match job {
             Job::WriteLog(..) | Job::WriteMark(_) => self.is_log_stuck,
@@ -302,14 +302,14 @@ impl Server {
             let Content::Envelope(envelope) = content else { unreachable!("taken to confirm") };
             node.handle_envelope(NodeId(from), codec::decode(&codec::encode(&envelope)).unwrap());
         }
-        if now_ms >= *next_pulse_ms {
-            *next_pulse_ms = now_ms + PULSE.as_millis() as u64;
-            node.handle_pulse(wall);
+        if now_ms >= *next_tick_ms {
+            *next_tick_ms = now_ms + TICK.as_millis() as u64;
+            node.handle_tick(wall);
         }
-        if node.wants_ticks()
-            && (now_ms + 3 * u64::from(id)).is_multiple_of(TICK.as_millis() as u64)
+        if node.wants_checks()
+            && (now_ms + 3 * u64::from(id)).is_multiple_of(CHECK_PERIOD.as_millis() as u64)
         {
-            node.handle_tick(|peer| running.contains(&peer));
+            node.handle_check(|peer| running.contains(&peer));
         }
         node.turn();
         while let Some(batch) = node.poll_batch() {

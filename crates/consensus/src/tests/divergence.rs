@@ -122,7 +122,7 @@ fn an_operator_can_go_back_to_it_when_the_others_are_lost() {
 }
 
 /// A cluster whose learner, node 4, is down with lines that the voters' returned backups lack. There
-/// has been a leap since the backups, so the lost terms are far beyond theirs.
+/// has been a term jump since the backups, so the lost terms are far beyond theirs.
 fn with_backups(limits: Limits) -> (Cluster, Vec<Image>) {
     let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[4]), 1, limits);
     cluster.write("old");

@@ -92,7 +92,7 @@ fn what_a_rebooted_node_makes_of_its_disks() {
 }
 
 #[test]
-fn with_trust_any_majority_serves_at_once_and_without_a_leap_wherever_the_power_goes() {
+fn with_trust_any_majority_serves_at_once_and_without_a_term_jump_wherever_the_power_goes() {
     for (voters, ms) in [3, 5].into_iter().flat_map(|it| (0..12).map(move |ms| (it, ms))) {
         let mut cluster = Cluster::of(voters);
         set_trust(&mut cluster, ON);
@@ -106,7 +106,7 @@ fn with_trust_any_majority_serves_at_once_and_without_a_leap_wherever_the_power_
         cluster.write("after");
         assert!(cluster.now_ms - began_ms < 2000);
         assert_eq!(cluster.until(|it| it.read(1).ok())[0], "precious");
-        assert_eq!(cluster.status(1).seat.leap, 0);
+        assert_eq!(cluster.status(1).seat.term_jump, 0);
     }
 }
 

@@ -36,7 +36,7 @@ fn nor_when_marks_are_trusted() {
     }
 }
 
-/// No disk is harmed, so however the reboots interrupt each other's surveys and leaps, nobody diverges
+/// No disk is harmed, so however the reboots interrupt each other's surveys and term jumps, nobody diverges
 /// and no operator is needed.
 #[test]
 fn nor_when_machines_keep_rebooting() {

@@ -88,8 +88,8 @@ fn so_does_one_whose_store_hangs_on_a_read_even_if_it_was_elected_so() {
     for was_leading in [true, false] {
         // With these limits every batch goes to another thread. A driver that hangs simply falls silent.
         let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 1, TINY);
-        let [first, _, heir] = cluster.cast();
-        let sick = if was_leading { first } else { heir };
+        let [first, _, successor] = cluster.cast();
+        let sick = if was_leading { first } else { successor };
         cluster.server(sick).are_reads_stuck = true;
         if was_leading {
             drop(cluster.propose(first, FIRST, "a"));
@@ -145,7 +145,7 @@ fn leadership_does_not_go_round_if_every_batch_takes_seconds() {
 fn a_leader_that_hangs_on_a_read_hands_over_though_only_one_voter_is_willing() {
     for has_slow_disk in [false, true] {
         let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[4]), 1, TINY);
-        let [sick, unwilling, heir] = cluster.cast();
+        let [sick, unwilling, successor] = cluster.cast();
         match has_slow_disk {
             true => cluster.server(unwilling).is_log_stuck = true,
             false => cluster.cuts.extend([(unwilling, 4), (4, unwilling)]),
@@ -155,7 +155,7 @@ fn a_leader_that_hangs_on_a_read_hands_over_though_only_one_voter_is_willing() {
         cluster.server(sick).are_reads_stuck = true;
         drop(cluster.propose(sick, FIRST, "b"));
         cluster.run(12_000);
-        assert_eq!(cluster.leader_of(FIRST), Some(heir));
+        assert_eq!(cluster.leader_of(FIRST), Some(successor));
         cluster.write("c");
     }
 }
@@ -218,7 +218,7 @@ fn a_set_whose_disks_all_crawl_at_once_keeps_its_leader_and_can_elect_another() 
 
         cluster.kill(leader);
         cluster.run(60_000);
-        let heir = cluster.leader_of(FIRST).expect("no leader was elected");
-        assert_eq!(cluster.read(heir).unwrap(), ["a", "b"]);
+        let successor = cluster.leader_of(FIRST).expect("no leader was elected");
+        assert_eq!(cluster.read(successor).unwrap(), ["a", "b"]);
     }
 }

@@ -49,10 +49,10 @@ const UPPER_SHARE: u64 = 2;
 const TOMBSTONE_SHARE: u64 = 200;
 
 /// Under load there is always more to compact, so reclaiming ends after this long at the latest. A guess.
-const RECLAIM_PATIENCE: Duration = Duration::from_secs(600);
+const RECLAIM_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A snapshot of which nothing has been written for this long waits for no tombstones. A guess.
-const WAIT_PATIENCE: Duration = Duration::from_secs(600);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// fjall looks for versions that nobody reads whenever so many snapshots have been closed.
 const SNAPSHOTS_PER_LOOK: usize = 10_000;
@@ -166,7 +166,7 @@ impl Compactor {
 
     /// Returns once the tables that there are have been compacted as far as is worth it.
     pub fn reclaim(&self) -> fjall::Result<()> {
-        let (aim, end) = (&self.shared.aim, Instant::now() + RECLAIM_PATIENCE);
+        let (aim, end) = (&self.shared.aim, Instant::now() + RECLAIM_TIMEOUT);
         for stage in [Aim::Gather, Aim::Merge] {
             *aim.lock() = stage;
             self.wait_while(|| *aim.lock() == stage && Instant::now() < end)?;
@@ -260,7 +260,7 @@ impl Shared {
         if room.free_bytes < rank * room.held_bytes / THREAD_SHARE {
             return Ok(false);
         }
-        if self.last_bulk_write.lock().elapsed() > WAIT_PATIENCE {
+        if self.last_bulk_write.lock().elapsed() > WAIT_TIMEOUT {
             self.change_aim(Aim::Wait, Aim::Usual);
         }
         let (aim, has_changed) = (*self.aim.lock(), || tree.current_version().id() != version);

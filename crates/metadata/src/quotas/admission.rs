@@ -26,7 +26,7 @@ use super::loans::SettleWrite;
 use super::readers::Silences;
 use super::{LEDGER, ask, subtrees};
 use crate::node::Node;
-use crate::reads::PATIENCE;
+use crate::reads::TIMEOUT;
 
 /// For how long a write may use its grant. If its node dies, the room stays reserved for that long at most.
 const GRANT_LIFE: Duration = Duration::from_secs(10);
@@ -130,7 +130,7 @@ async fn reserve(
     request: &mut Mutation,
     advice: &Advice,
 ) -> Result<Admission, RpcError> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while node.quotas.unsettled.lock().contains(&request.id) {
         if Instant::now() >= deadline {
             return Err(RpcError::Lost);
@@ -175,7 +175,7 @@ async fn reserve(
         asked: request.id.first_sent.max(advice.seen).min(node.now()),
         reservation: Some((id, Reservation { shard, until: request.not_after, is_subtree })),
         onto: listed_at(&found, to.dir.id, &to.name),
-        copies: restores.map(|it| it.veiled()),
+        copies: restores.map(|it| it.redacted()),
         sources: advice.sources.clone(),
         restores,
         recounts: found.iter().any(|it| matches!(it, Fact::SharedBytes(_))).then_some(to.dir.id),
@@ -281,7 +281,7 @@ pub(super) async fn read_when_made<R>(
     read: impl Fn(&Shard, &dyn State, Time) -> Result<R, KvError>,
 ) -> Result<R, RpcError> {
     let (shard, asked) = (node.shards.of(dir), node.now());
-    node.read_until(shard, PATIENCE, |it, _, _| Ok((!it.may_yet_change(dir, asked)).then_some(())))
+    node.read_until(shard, TIMEOUT, |it, _, _| Ok((!it.may_yet_change(dir, asked)).then_some(())))
         .await?;
     node.read_or_fetch(shard, read).await
 }

@@ -82,7 +82,7 @@ async fn sums_under(
 fn bytes_by_file(unsaved: &[UnsavedAmount]) -> BTreeMap<FileId, u64> {
     let mut sums = BTreeMap::<_, u64>::new();
     for (file, bytes) in unsaved.iter().filter_map(|it| Some((it.onto?, it.amount.bytes))) {
-        let sum = sums.entry(file.veiled()).or_default();
+        let sum = sums.entry(file.redacted()).or_default();
         *sum = sum.saturating_add(bytes);
     }
     sums

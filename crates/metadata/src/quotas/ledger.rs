@@ -31,7 +31,7 @@ use crate::node::Node;
 const REFRESH_PERIOD: Duration = Duration::from_millis(500);
 
 /// How long a write waits for others to end, for labels to spread or for a purge, and how often it looks. Guesses.
-pub const PATIENCE: Duration = Duration::from_secs(1);
+pub const TIMEOUT: Duration = Duration::from_secs(1);
 pub const LOOK_PERIOD: Duration = Duration::from_millis(10);
 
 /// Asks whether the `amounts` fit, and reserves them under an id if so.
@@ -47,7 +47,7 @@ pub struct ReserveRoom {
     /// Of the files that are listed, only this one's last earlier version may give way.
     #[serde(default, with = "Added::<5102>")]
     pub onto: Target,
-    /// The veiled id of a version that the write brings back, which does not give way to it.
+    /// The redacted id of a version that the write brings back, which does not give way to it.
     #[serde(default, with = "Added::<5103>")]
     pub copies: Option<FileId>,
     /// Nor do these.
@@ -59,7 +59,7 @@ pub struct ReserveRoom {
     /// The directory in which that changes what other versions count for.
     #[serde(default, with = "Added::<6805>")]
     pub recounts: Option<DirId>,
-    /// If the `amounts` are a forecast of several saves: how many of those bytes go onto each file, by its veiled id. The
+    /// If the `amounts` are a forecast of several saves: how many of those bytes go onto each file, by its redacted id. The
     /// last earlier version of a file makes room only for its own.
     #[serde(default, with = "Added::<6201>")]
     pub bytes_onto: BTreeMap<FileId, u64>,
@@ -388,7 +388,7 @@ impl Ledger {
         let mut began = None;
         loop {
             self.refresh().await?;
-            let is_late = began.get_or_insert_with(Instant::now).elapsed() >= PATIENCE;
+            let is_late = began.get_or_insert_with(Instant::now).elapsed() >= TIMEOUT;
             let verdict = self.book()?.decide(&call, is_late);
             let (answer, pause) = match verdict {
                 Verdict::Answer(answer) => return Ok(answer),

@@ -14,7 +14,7 @@ use super::subtrees::Subdirectories;
 use super::sums;
 use crate::machine::TheCoordinator;
 use crate::node::{Node, authorize};
-use crate::reads::PATIENCE;
+use crate::reads::TIMEOUT;
 
 struct Lister {
     node: Arc<Node>,
@@ -56,7 +56,7 @@ impl Lister {
             node.host.confirm(GroupId::Coordinator).await?;
         } else {
             let has_seen = |now| Ok((now >= seen).then_some(()));
-            node.read_until(TheCoordinator, PATIENCE, |_, _, now| has_seen(now)).await?;
+            node.read_until(TheCoordinator, TIMEOUT, |_, _, now| has_seen(now)).await?;
         }
         let earlier = sums::of_quotas(node, seen).await?;
         let sums = sums::of_quotas(node, seen).await?;

@@ -19,12 +19,12 @@ use tidewater_protocol::{DirId, FileId, RpcError, Time, call};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::ledger::{Answer, Book, LOOK_PERIOD, Ledger, PATIENCE, ReserveRoom, Target};
+use super::ledger::{Answer, Book, LOOK_PERIOD, Ledger, ReserveRoom, TIMEOUT, Target};
 use super::planning::{Plan, SURVEY_LIFE, Survey};
 use super::purging;
 
 /// How long a purge that fails is tried again, and how often. Meanwhile its quota takes no more bytes. Guesses.
-pub const PURGE_PATIENCE: Duration = Duration::from_mins(1);
+pub const PURGE_TIMEOUT: Duration = Duration::from_mins(1);
 const PURGE_PAUSE: Duration = Duration::from_millis(100);
 
 /// The write that got this reservation took effect at that time. The reply comes once the quotas show it, and the history
@@ -160,7 +160,7 @@ impl Ledger {
                 ledger.strike_loan(id).await;
             }
         });
-        timeout(2 * PATIENCE, answer).await.ok().and_then(Result::ok).ok_or(RpcError::Behind)?
+        timeout(2 * TIMEOUT, answer).await.ok().and_then(Result::ok).ok_or(RpcError::Behind)?
     }
 
     async fn until_joined(&self, call: &ReserveRoom) -> Result<Answer, RpcError> {
@@ -176,7 +176,7 @@ impl Ledger {
 
     async fn turn_of(&self, uid: u32) -> Result<OwnedMutexGuard<Surveys>, RpcError> {
         let turn = self.book()?.loans.turns.entry(uid).or_default().clone();
-        timeout(PATIENCE, turn.lock_owned()).await.or(Err(RpcError::Behind))
+        timeout(TIMEOUT, turn.lock_owned()).await.or(Err(RpcError::Behind))
     }
 
     /// Gives the answer, and the debts if it has opened a loan. It sets `noted` to the id under which it has left word of that.
@@ -265,7 +265,7 @@ impl Ledger {
 
     /// Purges what the loan `id` proves to owe, and closes it.
     async fn repay(&self, id: u64, mut debts: Vec<Debt>, surveys: &mut Surveys) {
-        let (lent, deadline) = (files_of(&debts), Instant::now() + PURGE_PATIENCE);
+        let (lent, deadline) = (files_of(&debts), Instant::now() + PURGE_TIMEOUT);
         while Instant::now() < deadline {
             match self.purge_excess(id, &mut debts).await {
                 Ok(true) => break,
@@ -330,7 +330,7 @@ impl Ledger {
         let Some((id, reservation)) = call.reservation else { return Ok(()) };
         let is_known = self.book()?.loans.has(id);
         self.end_reservation(id, Some(time));
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             let news = self.news.notified();
             if reservation.is_subtree {

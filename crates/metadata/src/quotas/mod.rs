@@ -36,7 +36,7 @@ use tidewater_net::{Router, Task};
 use tidewater_protocol::{Call, GroupId, RpcError, ShardId};
 
 use crate::node::Node;
-use crate::reads::PATIENCE;
+use crate::reads::TIMEOUT;
 
 /// The shard whose leader keeps the ledger. It stores only the open loans.
 const LEDGER_SHARD: ShardId = ShardId(0);
@@ -83,7 +83,7 @@ async fn catch_up(node: &Node, shard: ShardId) -> Result<(), RpcError> {
 /// Waits until the intents that `shard` has now are settled.
 async fn outwait_intents(node: &Node, shard: ShardId) -> Result<(), RpcError> {
     let mut began = None;
-    node.read_until(shard, PATIENCE, |it, _, now| {
+    node.read_until(shard, TIMEOUT, |it, _, now| {
         let began = *began.get_or_insert(now);
         Ok(it.oldest_intent().is_none_or(|oldest| oldest > began).then_some(()))
     })

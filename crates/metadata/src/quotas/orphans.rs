@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::labelling::log;
 use super::ledger::{Ledger, ReserveRoom, Target};
-use super::loans::PURGE_PATIENCE;
+use super::loans::PURGE_TIMEOUT;
 use super::{LEDGER, LEDGER_SHARD};
 
 /// The open loans of other ledgers.
@@ -60,7 +60,7 @@ impl Ledger {
         }
         let orphans = self.notes.0.lock().clone();
         for (id, Note { terms, heard }) in orphans {
-            if heard.0.elapsed() < PURGE_PATIENCE {
+            if heard.0.elapsed() < PURGE_TIMEOUT {
                 self.refresh().await?;
                 // Its write may be among those.
                 let is_final = !self.book()?.has_inherited();

@@ -1,6 +1,6 @@
 //! Whose an old version is now, and what still depends on it.
 //!
-//! A version goes with its file through moves and [heirs](crate::heirs), as it does for permissions. For a purge it also
+//! A version goes with its file through moves and [successors](crate::successors), as it does for permissions. For a purge it also
 //! goes with its owner's next file under that name, since `history` lists the two together. If no file is left, it goes
 //! with its directory.
 
@@ -17,8 +17,8 @@ use tidewater_protocol::{DirId, FileId, MAX_DEPTH, Name, RpcError, Time, call};
 
 use super::vetting::Finding;
 use super::{ask, catch_up};
-use crate::heirs::DirState;
 use crate::node::Node;
+use crate::successors::DirState;
 
 /// Asks a replica of its shard for a [`Lineage`], and for the time after which no version that has ended may be purged now.
 #[derive(Serialize, Deserialize)]
@@ -119,7 +119,7 @@ async fn trace_name(
                 (last_before, present.is_listed) = (None, false);
             }
             let (sequel, is_shared) =
-                follow_heirs(node, stage, &mut present, &mut followed).await?;
+                follow_successors(node, stage, &mut present, &mut followed).await?;
             if stage.fate == Fate::Restorable {
                 let finding = Finding {
                     last_before: last_before.take(),
@@ -146,26 +146,26 @@ async fn trace_name(
     Ok(traced)
 }
 
-/// Adds what has become of the heirs of `stage` to the `present`. Returns the contents of one that is listed and has no
+/// Adds what has become of the successors of `stage` to the `present`. Returns the contents of one that is listed and has no
 /// earlier version of its own, and whether any is listed.
-async fn follow_heirs(
+async fn follow_successors(
     node: &Node,
     stage: &Stage,
     present: &mut Present,
     followed: &mut HashSet<Removed>,
 ) -> Result<(Option<FileId>, bool), RpcError> {
-    let mut ahead: Vec<_> = stage.heirs.iter().map(|it| (it.clone(), false)).collect();
+    let mut ahead: Vec<_> = stage.successors.iter().map(|it| (it.clone(), false)).collect();
     let (mut sequel, mut is_any_listed) = (None, false);
-    while let Some((heir, mut has_earlier)) = ahead.pop() {
-        if !followed.insert(heir.clone()) {
+    while let Some((successor, mut has_earlier)) = ahead.pop() {
+        if !followed.insert(successor.clone()) {
             continue;
         }
-        let (stages, _) = follow(node, heir).await?;
+        let (stages, _) = follow(node, successor).await?;
         let own =
             stages.chunk_by(|earlier, it| it.inherits_from(earlier)).next().unwrap_or_default();
         for it in own {
             has_earlier |= it.is_after_gap;
-            ahead.extend(it.heirs.iter().map(|heir| (heir.clone(), has_earlier)));
+            ahead.extend(it.successors.iter().map(|successor| (successor.clone(), has_earlier)));
             has_earlier |= it.fate == Fate::Restorable;
         }
         if let Some(given) = own.last().filter(|it| it.uid != stage.uid) {

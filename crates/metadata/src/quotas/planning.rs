@@ -28,8 +28,8 @@ pub const PURGE_ORDER: [(PurgeKind, Duration); 7] = [
 ];
 
 /// How long a write waits for a replacement to reach a second region, and for word that a file is closed. Guesses.
-const COPY_PATIENCE: Duration = Duration::from_secs(4);
-const CLOSE_PATIENCE: Duration = OPEN_IS_KNOWN;
+const COPY_TIMEOUT: Duration = Duration::from_secs(4);
+const CLOSE_TIMEOUT: Duration = OPEN_IS_KNOWN;
 
 /// Vetting that takes this long may outlast a try of the write, which the ledger gives two seconds.
 const SLOW_VETTING: Duration = Duration::from_millis(500);
@@ -106,7 +106,7 @@ impl Survey {
         let (mut chosen, mut lacking, now) = (Vec::<Candidate>::new(), bytes, node.now());
         // Those that can go only with their replacements, by those.
         let mut waiting = BTreeMap::<FileId, Candidate>::new();
-        let (mut patience, mut asked_until, mut least_batch) = (Duration::ZERO, 0, 1);
+        let (mut timeout, mut asked_until, mut least_batch) = (Duration::ZERO, 0, 1);
         // A long search takes several of the client's tries.
         let fresh = if self.is_long() || self.is_slow { write.asked } else { now };
         for at in 0.. {
@@ -130,16 +130,16 @@ impl Survey {
                 asked_until = self.ask_readers_from(node, at).await?;
             }
             let Offer { candidate, is_closed, .. } = &self.offers[at];
-            let at_most = finding.last_before.and_then(|id| write.bytes_onto.get(&id.veiled()));
+            let at_most = finding.last_before.and_then(|id| write.bytes_onto.get(&id.redacted()));
             let bytes = at_most.map_or(candidate.bytes, |&it| it.min(candidate.bytes));
             let candidate = Candidate { bytes, ..candidate.clone() };
             let waits_for = finding.waits_for.filter(|&id| chosen.iter().all(|it| it.file != id));
             if !is_closed {
-                patience = patience.max(CLOSE_PATIENCE);
+                timeout = timeout.max(CLOSE_TIMEOUT);
             } else if finding.is_needed {
-                patience = COPY_PATIENCE;
+                timeout = COPY_TIMEOUT;
             } else if let Some(replacement) = waits_for {
-                patience = COPY_PATIENCE;
+                timeout = COPY_TIMEOUT;
                 waiting.insert(replacement, candidate);
             } else {
                 let mut next = Some(candidate);
@@ -149,7 +149,7 @@ impl Survey {
                 }
             }
         }
-        Ok(if now < write.asked + patience { Plan::Wait } else { Plan::NoRoom })
+        Ok(if now < write.asked + timeout { Plan::Wait } else { Plan::NoRoom })
     }
 
     /// Returns whether there were more versions.
@@ -225,12 +225,12 @@ impl Survey {
 impl Offer {
     /// Its finding, unless that rules it out for `write`.
     fn finding_for(&self, write: &ReserveRoom) -> Option<Finding> {
-        let is_source = write.copies == Some(self.candidate.file.veiled())
+        let is_source = write.copies == Some(self.candidate.file.redacted())
             || write.sources.may_have(self.candidate.file);
         let is_anothers_last = |it: &Finding| {
             it.last_before.is_some_and(|id| {
                 ![Target::File(id), Target::AnyIn(self.candidate.version.dir)].contains(&write.onto)
-                    && !write.bytes_onto.contains_key(&id.veiled())
+                    && !write.bytes_onto.contains_key(&id.redacted())
             })
         };
         self.vetted?.1.filter(|it| !is_source && !is_anothers_last(it))

@@ -24,7 +24,7 @@ const BATCHES_PER_CALL: usize = 256;
 const VERSIONS_PER_CALL: usize = 1024;
 
 /// How long a call waits for replacements to be in two regions. A healthy region lags by less.
-const COPY_PATIENCE: Duration = Duration::from_secs(1);
+const COPY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks a replica in the primary for a page of the versions that a purge would look at, and for where to go on.
 #[derive(Serialize, Deserialize)]
@@ -98,7 +98,7 @@ async fn purge(
     }
     // A replaced version waits for all that has been appended to its replacement by then.
     let since = node.read(shard, |_, _, now| Ok(now))?.min(call.ended_by);
-    let (deadline, mut gone, mut kept) = (Instant::now() + COPY_PATIENCE, BTreeSet::new(), 0);
+    let (deadline, mut gone, mut kept) = (Instant::now() + COPY_TIMEOUT, BTreeSet::new(), 0);
     chosen.sort_by_key(|it| Reverse(it.version.until));
     for batch in chosen.chunks(PURGE_BATCH) {
         let read =
@@ -125,7 +125,7 @@ async fn purge(
             } else if left.is_empty() || Instant::now() >= deadline {
                 break;
             }
-            sleep(COPY_PATIENCE / 20).await;
+            sleep(COPY_TIMEOUT / 20).await;
         }
         kept += left.len() as u64;
     }

@@ -12,7 +12,7 @@ use tidewater_protocol::{Call, DirId, RpcError, ShardId, Time, call};
 use tokio::task::yield_now;
 
 use crate::node::Node;
-use crate::reads::PATIENCE;
+use crate::reads::TIMEOUT;
 
 /// The most users in a page. A shard is read under its lock.
 const MAX_OWNERS: usize = 1024;
@@ -146,7 +146,7 @@ async fn catch_up(node: &Node, shards: &[ShardId], seen: Time) -> Result<(), Rpc
         if node.is_primary() {
             return super::catch_up(node, shard).await;
         }
-        node.read_until(shard, PATIENCE, |it, _, now| Ok((it.safe_time(now) >= seen).then_some(())))
+        node.read_until(shard, TIMEOUT, |it, _, now| Ok((it.safe_time(now) >= seen).then_some(())))
             .await
     };
     try_join_all(shards.iter().copied().map(one)).await.map(drop)

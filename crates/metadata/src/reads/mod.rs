@@ -33,14 +33,14 @@ pub use rules::Present;
 use rules::{Obstacle, Read, Step, conclude, release};
 
 /// How long a read in the primary waits for a leader or an intent. It outlasts an election.
-pub const PATIENCE: Duration = Duration::from_secs(1);
+pub const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long a learner keeps a read of a time beyond the mark, which its peers may lack too.
-const LEARNER_PATIENCE: Duration = Duration::from_millis(50);
+const LEARNER_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// How long it keeps a read of a time that the mark covers. Most of its set can answer that at once,
 /// and what it lacks may have been lost in a cut. This is half of what a `stat` may take.
-const STRAGGLER_PATIENCE: Duration = Duration::from_millis(5);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(5);
 
 /// A listing that takes many steps is given up after this long, since its caller may have gone.
 /// It is a guess, and enough to pass over some 50 million rows.
@@ -118,8 +118,8 @@ impl Node {
                     read.waits_for_disk = fetches == MAX_FETCHES_PER_READ;
                 }
                 Obstacle::Blocked(now) => {
-                    let patience = || Instant::now() + self.patience(shard, read.when);
-                    let until = *blocked_until.get_or_insert_with(patience);
+                    let deadline = || Instant::now() + self.read_timeout(shard, read.when);
+                    let until = *blocked_until.get_or_insert_with(deadline);
                     let change = timeout_at(until, self.host.wait_past(shard.into(), now));
                     change.await.map_err(|_| RpcError::Behind)??;
                 }
@@ -159,7 +159,7 @@ impl Node {
         if query.is_of_the_past() {
             Box::pin(self.close_since(user, query, answer)).await?;
         } else if let Some(ended) = answer.value.as_mut().ok().and_then(|it| query.ended(it)) {
-            Box::pin(self.veil_since(user, query.scope().dir.id, ended)).await?;
+            Box::pin(self.redact_since(user, query.scope().dir.id, ended)).await?;
         }
         Ok(())
     }
@@ -226,7 +226,7 @@ impl Node {
         self.bring_to(home, seen).await?;
         let shortened = Tail { len: tail.len.min(max_len), ..tail };
         let earlier =
-            self.read_until(home, self.patience(home, When::At(seen)), |it, state, now| {
+            self.read_until(home, self.read_timeout(home, When::At(seen)), |it, state, now| {
                 Ok(match it.safe_time(now) >= seen {
                     false => None,
                     true if !it.files().has_tail_key(state, tail)? => Some(Err(FsError::NotFound)),
@@ -246,7 +246,7 @@ impl Node {
             return Err(RpcError::Malformed("no such shard".into()));
         }
         let known =
-            self.read_until(home, self.patience(home, When::At(call.at)), |shard, _, now| {
+            self.read_until(home, self.read_timeout(home, When::At(call.at)), |shard, _, now| {
                 Ok((shard.safe_time(now) >= call.at).then(|| shard.last_known_lock(&call)))
             });
         known.await
@@ -268,7 +268,7 @@ impl Node {
         }
         self.bring_to(home, seen).await?;
         let row =
-            self.read_until(home, self.patience(home, When::At(seen)), |shard, state, now| {
+            self.read_until(home, self.read_timeout(home, When::At(seen)), |shard, state, now| {
                 let is_final = shard.safe_time(now) >= seen;
                 Ok(read(shard.files(), state)?
                     .map(Ok)
@@ -300,12 +300,12 @@ impl Node {
         resolve()
     }
 
-    pub fn patience(&self, shard: ShardId, when: When) -> Duration {
+    pub fn read_timeout(&self, shard: ShardId, when: When) -> Duration {
         let is_covered = |time| Some(time) <= self.tide.borrow().mark_for_reads();
         match self.host.leader(shard.into()) {
-            _ if self.is_primary() => PATIENCE,
-            Some(_) if matches!(when, When::At(time) if is_covered(time)) => STRAGGLER_PATIENCE,
-            Some(_) => LEARNER_PATIENCE,
+            _ if self.is_primary() => TIMEOUT,
+            Some(_) if matches!(when, When::At(time) if is_covered(time)) => STRAGGLER_TIMEOUT,
+            Some(_) => LEARNER_TIMEOUT,
             // Nothing is on its way, so the client had better ask another learner at once.
             None => Duration::ZERO,
         }

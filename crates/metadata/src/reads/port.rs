@@ -21,10 +21,10 @@ use crate::paths::Way;
 use crate::tide::PollId;
 
 /// How long a call may wait here for voters, or for an entry that is committed. Its handler then outlasts an election.
-const CONFIRMING_PATIENCE: Duration = Duration::from_millis(50);
+const CONFIRMING_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// How long it may wait here for an intent to be settled, or for its replica to reach the mark. A guess.
-const BLOCKED_PATIENCE: Duration = Duration::from_millis(3);
+const BLOCKED_TIMEOUT: Duration = Duration::from_millis(3);
 
 /// Nothing tells the thread that a replica has applied more, so it looks again this often while a call waits for that.
 const POLL_PERIOD: Duration = Duration::from_micros(100);
@@ -38,7 +38,7 @@ pub struct PortReads {
     /// When a call that waits for anything but an answer from a voter is worth another look.
     next_look: Option<Instant>,
     seats: watch::Receiver<Seats>,
-    leap: u64,
+    term_jump: u64,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a box would be an allocation for each call")]
@@ -73,7 +73,7 @@ impl PortReads {
             present: Present::of(node),
             next_look: None,
             seats,
-            leap: 0,
+            term_jump: 0,
         }
     }
 
@@ -114,11 +114,11 @@ impl PortReads {
             if let Some(pending) = confirmation {
                 match self.confirmer.poll(group, pending)? {
                     Confirming::Done => read.handle_prepared(&self.node)?,
-                    Confirming::Asking if waited < CONFIRMING_PATIENCE => {
+                    Confirming::Asking if waited < CONFIRMING_TIMEOUT => {
                         return Ok(Progress::Waiting);
                     }
                     Confirming::Applying => {
-                        return Ok(self.look_again(waited < CONFIRMING_PATIENCE));
+                        return Ok(self.look_again(waited < CONFIRMING_TIMEOUT));
                     }
                     Confirming::Asking | Confirming::OutOfReach => {
                         return Ok(Progress::LeftToHandler);
@@ -128,14 +128,14 @@ impl PortReads {
             }
             if let Some(poll) = *mark_poll {
                 let Some(outcome) = self.node.mark_polls.outcome(poll) else {
-                    return Ok(self.look_again(waited < CONFIRMING_PATIENCE));
+                    return Ok(self.look_again(waited < CONFIRMING_TIMEOUT));
                 };
                 outcome.and_then(|()| read.handle_prepared(&self.node))?;
                 *mark_poll = None;
             }
             // The calls for all other shards must not wait with this one for its lock.
             if self.node.host.is_applying(group) {
-                return Ok(self.look_again(waited < CONFIRMING_PATIENCE));
+                return Ok(self.look_again(waited < CONFIRMING_TIMEOUT));
             }
             match read.step(&self.node, role, query)? {
                 Step::Ready(answer) => break answer,
@@ -146,7 +146,7 @@ impl PortReads {
                     *confirmation = Some(Confirmation::default())
                 }
                 Step::NotYet(Obstacle::Blocked(_)) => {
-                    return Ok(self.look_again(waited < BLOCKED_PATIENCE));
+                    return Ok(self.look_again(waited < BLOCKED_TIMEOUT));
                 }
                 Step::NotYet(_) => return Ok(Progress::LeftToHandler),
             }
@@ -175,9 +175,9 @@ impl PortReads {
         }
     }
 
-    fn look_again(&mut self, has_patience: bool) -> Progress {
+    fn look_again(&mut self, has_time: bool) -> Progress {
         self.next_look.get_or_insert(self.now + POLL_PERIOD);
-        if has_patience { Progress::Waiting } else { Progress::LeftToHandler }
+        if has_time { Progress::Waiting } else { Progress::LeftToHandler }
     }
 }
 
@@ -190,9 +190,13 @@ impl FastPath for PortReads {
         self.confirmer.handle_time(now);
         if self.seats.has_changed().unwrap_or(false) {
             let seats = self.seats.borrow_and_update();
-            self.leap = seats.values().map(|seat| seat.leap).max().unwrap_or_default();
+            self.term_jump = seats.values().map(|seat| seat.term_jump).max().unwrap_or_default();
         }
-        News { map_version: self.node.map.read().version, leap: self.leap, ..News::default() }
+        News {
+            map_version: self.node.map.read().version,
+            term_jump: self.term_jump,
+            ..News::default()
+        }
     }
 
     fn begin(

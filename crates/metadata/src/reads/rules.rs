@@ -160,7 +160,7 @@ pub(super) fn release<Q: PastRead>(
     mut answer: Answer<Q::Value>,
 ) -> Result<Answer<Q::Value>, RpcError> {
     if let (Some(user), Ok(value)) = (role.user(), &mut answer.value) {
-        value.veil(user);
+        value.redact(user);
     }
     match answer.value {
         // The caller did not ask for that time: this node's mark is out of date.

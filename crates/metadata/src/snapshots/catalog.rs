@@ -15,7 +15,7 @@ use tidewater_protocol::{FsError, RpcError, SnapshotId, Time, Timed, call};
 
 use super::leader::UpdateCatalog;
 use crate::node::{Node, authorize};
-use crate::reads::PATIENCE;
+use crate::reads::TIMEOUT;
 
 /// How many snapshots a listing reads at once, under the shard's lock. The longest make a reply of 300 kB.
 const PAGE_SNAPSHOTS: usize = 64;
@@ -87,7 +87,7 @@ impl View {
 async fn reach(node: &Node, time: Time) -> Result<Time, RpcError> {
     node.bring_to(CATALOG, time).await?;
     let reached = |_: &_, _: &dyn State, now| Ok((now >= time).then_some(now));
-    node.read_until(CATALOG, node.patience(CATALOG, When::At(time)), reached).await
+    node.read_until(CATALOG, node.read_timeout(CATALOG, When::At(time)), reached).await
 }
 
 async fn find(
@@ -146,6 +146,6 @@ async fn await_build(
         _ = node.call_leader(CATALOG.into(), &UpdateCatalog(None)).await;
     }
     let has_ended = |_: &_, state: &dyn State, _| Ok(progress(state)?.is_none().then_some(()));
-    _ = node.read_until(CATALOG, PATIENCE / 2, has_ended).await;
+    _ = node.read_until(CATALOG, TIMEOUT / 2, has_ended).await;
     node.read(CATALOG, |_, state, _| progress(state))
 }

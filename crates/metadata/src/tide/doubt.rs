@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::node::Node;
 
 /// How long the primary may leave a node without an answer. It outlasts an election there.
-const PRIMARY_PATIENCE: Duration = Duration::from_secs(2);
+const PRIMARY_TIMEOUT: Duration = Duration::from_secs(2);
 
 const ASK_PERIOD: Duration = Duration::from_millis(100);
 
@@ -36,7 +36,7 @@ impl Doubt {
         Doubt {
             is_open,
             goal: None,
-            patient_until: now + PRIMARY_PATIENCE,
+            patient_until: now + PRIMARY_TIMEOUT,
             is_vouched_for: false,
             witnessed: Time::ZERO,
             has_asked_witnesses: false,
@@ -89,7 +89,7 @@ impl Node {
             if let Ok(time) = self.time_in_primary().await {
                 self.tide.send_modify(|tide| {
                     tide.mark.doubt.goal.get_or_insert(time);
-                    tide.mark.doubt.patient_until = Instant::now() + PRIMARY_PATIENCE;
+                    tide.mark.doubt.patient_until = Instant::now() + PRIMARY_TIMEOUT;
                 });
                 if self.tide.borrow().mark() > Time::ZERO {
                     return;

@@ -16,7 +16,7 @@ use tokio::sync::{Notify, watch};
 use crate::node::Node;
 
 /// How long a poll waits for a member of the set. The reads are then turned away, and go to another node. A guess.
-const PATIENCE: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Asks another member of the caller's set for its mark.
 #[derive(Serialize, Deserialize)]
@@ -125,7 +125,7 @@ async fn mark_of(node: &Node, id: NodeId) -> Result<Time, RpcError> {
     let mark = if id == node.id {
         node.tide.borrow().mark()
     } else {
-        node.peer(id)?.call_within(PATIENCE, &GetMark).await?
+        node.peer(id)?.call_within(TIMEOUT, &GetMark).await?
     };
     Some(mark).filter(|&mark| mark > Time::ZERO).ok_or(RpcError::Behind)
 }

@@ -39,8 +39,8 @@ pub struct Report {
     pub has_lost: bool,
     /// While it is in doubt, the highest mark that it had stored, or has heard of from others that had.
     pub witnessed: Time,
-    /// The sum of the terms of the last leaps that the groups of its set have applied.
-    pub leaps: u64,
+    /// The sum of the terms of the last jumps that the groups of its set have applied.
+    pub term_jumps: u64,
 }
 
 impl Report {
@@ -104,12 +104,12 @@ impl Mark {
         self.reports.get(&node).is_some_and(|report| report.mark == Time::ZERO)
     }
 
-    /// Whether `node` has followed a leap that most of its `set` have not, while one of those can serve the mark. They may
+    /// Whether `node` has followed a term jump that most of its `set` have not, while one of those can serve the mark. They may
     /// have writes that the primary has given up, and then their tree is the region's.
     pub fn has_left_behind(&self, node: NodeId, set: &[NodeId]) -> bool {
-        let own = self.reports.get(&node).map_or(0, |it| it.leaps);
+        let own = self.reports.get(&node).map_or(0, |it| it.term_jumps);
         let reports = set.iter().filter_map(|it| self.reports.get(it));
-        let mut left = reports.filter(|it| it.safe > Time::ZERO && it.leaps < own);
+        let mut left = reports.filter(|it| it.safe > Time::ZERO && it.term_jumps < own);
         left.clone().count() > set.len() / 2 && left.any(|it| it.safe >= self.mark)
     }
 
@@ -241,12 +241,12 @@ mod tests {
     }
 
     #[test]
-    fn a_node_that_follows_a_leap_alone_leaves_the_reads_to_the_others() {
+    fn a_node_that_follows_a_term_jump_alone_leaves_the_reads_to_the_others() {
         let (sets, now) = ([[0, 1, 2].map(NodeId).to_vec()], Instant::now());
         let refusing = |reports: [(u64, u64); 3]| {
             let mut mark = Mark::new(Time(20), now);
-            for (&node, (safe, leaps)) in sets[0].iter().zip(reports) {
-                let report = Report { safe: Time(safe), leaps, ..Report::default() };
+            for (&node, (safe, term_jumps)) in sets[0].iter().zip(reports) {
+                let report = Report { safe: Time(safe), term_jumps, ..Report::default() };
                 mark.handle_report(node, report, &sets, now);
             }
             [0, 1, 2].map(|node| mark.has_left_behind(NodeId(node), &sets[0]))

@@ -34,7 +34,7 @@ pub async fn admit(
     primary_lease::admit(node).await?;
     // An outcome is kept until the horizon has passed its request's date, so a date far ahead
     // would have it kept for as long as the client cared to say. An honest client gets here
-    // only if it heard of a leap of the clock that was never logged. It then needs a new date,
+    // only if it heard of a jump of the clock that was never logged. It then needs a new date,
     // as after expiry.
     if request.id.first_sent > node.now() + HORIZON {
         return node.require_leader(group).and(Err(RpcError::Expired));
@@ -55,7 +55,7 @@ pub async fn admit(
         return Ok(Verdict::ExceedsShard(shard));
     }
     node.confirm_epochs(group, &mut request.op).await?;
-    expire_if_from_lost_history(node, group, request, advice.leap)?;
+    expire_if_from_lost_history(node, group, request, advice.term_jump)?;
     let reserve = node.reserve.admit(request).await?;
     let quotas = quotas::admit(node, request, advice).await?;
     let arrival = quotas::Arrival::of(node, &request.op, &quotas);
@@ -68,12 +68,12 @@ fn expire_if_from_lost_history(
     node: &Node,
     group: GroupId,
     request: &mut Mutation,
-    known_leap: Option<u64>,
+    known_term_jump: Option<u64>,
 ) -> Result<(), RpcError> {
-    let Some(known) = known_leap else { return Ok(()) };
-    // Only a leader is sure to have applied its group's last leap.
+    let Some(known) = known_term_jump else { return Ok(()) };
+    // Only a leader is sure to have applied its group's last term jump.
     node.require_leader(group)?;
-    if node.host.seats().borrow().get(&group).is_some_and(|seat| seat.leap > known) {
+    if node.host.seats().borrow().get(&group).is_some_and(|seat| seat.term_jump > known) {
         request.not_after = Time::ZERO;
     }
     Ok(())

@@ -12,7 +12,7 @@ use crate::node::Node;
 use crate::pace::STEPS_ARRIVE;
 
 /// How long a mutation waits for an intent to be settled before the client is told to try again.
-const INTENT_PATIENCE: Duration = Duration::from_secs(1);
+const INTENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How often it is logged in vain, because each time another intent came first.
 const MAX_TRIES: usize = 3;
@@ -54,7 +54,7 @@ async fn on_shard(
         let Command::Write { mutation: request, is_after_decisions } = &mut command else {
             unreachable!("made here")
         };
-        let way = node.read_until(shard, INTENT_PATIENCE, |shard, state, now| {
+        let way = node.read_until(shard, INTENT_TIMEOUT, |shard, state, now| {
             Ok(match now > request.not_after || !shard.must_wait(request) {
                 true if now <= request.not_after && shard.is_among_intents(state, request)? => {
                     Some(Way::AmongIntents)

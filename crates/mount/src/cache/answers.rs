@@ -12,7 +12,7 @@ use tidewater_protocol::snapshot::SNAPSHOTS_NAME;
 use tidewater_protocol::{Entry, codec};
 
 use super::Asked;
-use crate::inodes::{Place, is_veiled};
+use crate::inodes::{Place, is_redacted};
 use crate::scout::Answer;
 
 /// The memory for lookups, and as much again for listings. A guess.
@@ -101,7 +101,9 @@ impl Answers {
             let later = listing.as_ref().filter(|it| it.0.at > asked.at);
             let recalled = later.and_then(|(asked, it)| Some((*asked, from_listing(it, place)?)));
             return recalled.or_else(|| match &*answer {
-                Ok(Timed { value: Found { entry: Entry::File(it), .. }, .. }) if is_veiled(it) => {
+                Ok(Timed { value: Found { entry: Entry::File(it), .. }, .. })
+                    if is_redacted(it) =>
+                {
                     None
                 }
                 answer => Some((asked, Recalled::Answer(answer.clone().into()))),

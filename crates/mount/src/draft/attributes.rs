@@ -67,11 +67,11 @@ impl Draft {
         if !change.touches_access() || !self.outline.lock().replaces_saved_bytes() {
             return Ok(None);
         }
-        self.desk
+        self.draft_table
             .client
             .sync()
             .await
-            .map_err(|_| Error::unserved(self.desk.client.is_overloaded()))?;
+            .map_err(|_| Error::unserved(self.draft_table.client.is_overloaded()))?;
         let Some(saved) = self.saved_access().await? else { return Ok(None) };
         let (new, may_wait) = {
             let Outline { stat, client, .. } = &*self.outline.lock();

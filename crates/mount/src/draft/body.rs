@@ -37,7 +37,7 @@ pub struct Base {
     /// Its entry. A save does not return that.
     found: OnceCell<Timed<Found>>,
     reader: OnceCell<Reader>,
-    /// Keeps its bytes until they are opened. That takes the id in its entry, since the version's is veiled.
+    /// Keeps its bytes until they are opened. That takes the id in its entry, since the version's is redacted.
     pin: OnceLock<(FileId, Pin)>,
 }
 
@@ -258,7 +258,7 @@ impl Body {
     /// Has its present base read with the rights of `proxy`.
     pub fn read_base_as(&mut self, proxy: &Client) {
         if let Some(base) = self.base.as_mut().filter(|_| self.proxy.is_none()) {
-            // The entry that the opener was given is veiled.
+            // The entry that the opener was given is redacted.
             *base = Base::saved(base.version, base.place.clone(), base.time).into();
             self.proxy = Some(proxy.clone());
         }
@@ -354,15 +354,15 @@ impl Body {
         Ok(())
     }
 
-    /// Writes bytes that are soon to be sent. They wait for memory with that `patience`, and evict nothing.
+    /// Writes bytes that are soon to be sent. They wait for memory with that `timeout`, and evict nothing.
     pub async fn write_to_send(
         &mut self,
         offset: u64,
         bytes: Bytes,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<()> {
         let range = range_of(offset, &bytes);
-        self.spool.try_to_write(self.in_spool(offset), bytes, Some(patience)).await?;
+        self.spool.try_to_write(self.in_spool(offset), bytes, Some(timeout)).await?;
         self.note_written(range);
         Ok(())
     }

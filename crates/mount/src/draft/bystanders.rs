@@ -65,7 +65,7 @@ impl Bystanders {
     /// except that a reader which takes turns follows the inode that it shares.
     pub(super) fn staying(&self, draft: &Draft, new: Version) -> HashSet<Handle> {
         let mut staying = HashSet::new();
-        let is_old = |it: Id| !matches!(it, Id::File(id) if id.veiled() == new.id.veiled());
+        let is_old = |it: Id| !matches!(it, Id::File(id) if id.redacted() == new.id.redacted());
         for (&process, opens) in &self.opens {
             let opens: Vec<_> = opens.iter().filter(|it| it.draft == draft.ino).collect();
             let has_read = opens.iter().any(|it| draft.readers.lock().has_read(it.handle))
@@ -83,7 +83,7 @@ impl Bystanders {
 
 /// Whether the holder of `lock` may mean it for those `opens` of another process.
 fn speaks_for(lock: &Lock, process: Pid, opens: &[&Bystander], draft: &Draft) -> bool {
-    let processes = &*draft.desk.processes;
+    let processes = &*draft.draft_table.processes;
     let is_worker = || lineage(processes, process).any(|it| it.process == lock.opener);
     // The command of `flock FILE command` works through descriptors that its shell has opened.
     let has_inherited = || {

@@ -25,18 +25,18 @@ impl Draft {
             (outline.client.clone(), outline.version(), outline.overwrites())
         };
         if self.is_log() {
-            return self.desk.note_outdated(place, own, Loss::Unheard);
+            return self.draft_table.note_outdated(place, own, Loss::Unheard);
         }
-        self.desk.note_cut_short(place.clone());
+        self.draft_table.note_cut_short(place.clone());
         // A file that the stream has failed to replace, or has saved nothing to, is as whole as it was.
         let prefix = own.filter(|it| (work.has_saved && !overwrites) || it.size == 0);
-        let desk = self.desk.clone();
-        work.marking = Some(self.desk.runtime.spawn(async move {
+        let draft_table = self.draft_table.clone();
+        work.marking = Some(self.draft_table.runtime.spawn(async move {
             if let Some(prefix) = prefix {
-                let marking = desk.runtime.spawn(mark(client, place.clone(), prefix));
-                desk.unless_out_of_reach(place.dir, marking).await;
+                let marking = draft_table.runtime.spawn(mark(client, place.clone(), prefix));
+                draft_table.unless_out_of_reach(place.dir, marking).await;
             }
-            desk.prefixes.write_unwritten().await;
+            draft_table.prefixes.write_unwritten().await;
         }));
     }
 

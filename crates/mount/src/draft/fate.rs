@@ -115,7 +115,7 @@ impl Draft {
     pub(super) async fn after_save(&self, work: &mut Work, outcome: Result<()>) {
         if let Err(error) = outcome {
             self.outlast_guards(work);
-            self.desk.stats.count_failed_save(error);
+            self.draft_table.stats.count_failed_save(error);
             // A stream is tried again every few seconds.
             if work.fate.last_failure() != Some(error) {
                 tracing::warn!(path = self.path(), %error, "a save failed");
@@ -177,9 +177,9 @@ impl Draft {
         work.demand.clear();
         self.note_if_cut_short(work);
         if let Some(place) = self.place()
-            && let Some(draft) = self.desk.drafts.lock().remove(&place, self)
+            && let Some(draft) = self.draft_table.drafts.lock().remove(&place, self)
         {
-            self.desk.failed.lock().insert(place, draft);
+            self.draft_table.failed.lock().insert(place, draft);
         }
         error
     }

@@ -71,7 +71,9 @@ impl Draft {
     /// A `reader` takes the length for the end of the file, so it waits for the true one. Any other call goes on without.
     pub async fn follow_for(&self, reader: Option<Pid>) -> Result<()> {
         match reader {
-            Some(thread) => self.desk.outages.ride_out(thread, || self.follow_appends()).await?,
+            Some(thread) => {
+                self.draft_table.outages.ride_out(thread, || self.follow_appends()).await?
+            }
             None => _ = tokio::time::timeout(FOLLOW_TIMEOUT, self.follow_appends()).await,
         }
         Ok(())
@@ -109,7 +111,7 @@ impl Draft {
 
     /// Keeps the trail of its file younger than the retention period, since no older move can be followed.
     pub async fn keep_trail(self: Arc<Draft>) {
-        let every = self.desk.client.map().retention / TRAILS_PER_RETENTION;
+        let every = self.draft_table.client.map().retention / TRAILS_PER_RETENTION;
         let is_due = {
             let mut readers = self.readers.lock();
             let kept_at = readers.following.kept_at.get_or_insert_with(Instant::now);
@@ -127,17 +129,17 @@ impl Draft {
         }
     }
 
-    /// Like [`Desk::locate`](super::Desk::locate), also if its `file` left `place` longer ago than the retention period.
+    /// Like [`DraftTable::locate`](super::DraftTable::locate), also if its `file` left `place` longer ago than the retention period.
     pub(super) async fn track(
         &self,
         place: &Place,
         since: Time,
         file: Inode,
     ) -> Result<Option<Located>> {
-        let found = self.desk.locate(place, since, file).await?;
+        let found = self.draft_table.locate(place, since, file).await?;
         let trail = self.readers.lock().following.trail.clone();
         match trail.filter(|it| found.is_none() && it.0 == file && it.1 != *place) {
-            Some((_, place, since)) => self.desk.locate(&place, since, file).await,
+            Some((_, place, since)) => self.draft_table.locate(&place, since, file).await,
             None => Ok(found),
         }
     }
@@ -164,12 +166,12 @@ impl Draft {
         };
         let (place, since) = trail.map_or((place, as_of), |(_, place, since)| (place, since));
         let is_due = looked_at.is_none_or(|(at, stamp)| {
-            at.elapsed() >= TRUST_LENGTH_FOR || self.desk.changes.may_include(&place, stamp)
+            at.elapsed() >= TRUST_LENGTH_FOR || self.draft_table.changes.may_include(&place, stamp)
         });
         if !is_due || !self.may_follow() {
             return Ok(());
         }
-        let began = (Instant::now(), self.desk.changes.stamp());
+        let began = (Instant::now(), self.draft_table.changes.stamp());
         let newest = self.locate((&place, since), own, None).await?;
         if let Some(Located { found, place: Some((dir, name)) }) = newest.clone() {
             self.readers.lock().following.trail =
@@ -200,7 +202,12 @@ impl Draft {
     ) -> Result<Option<Located>> {
         // A draft's time is too late if a lock's grant has found its file elsewhere.
         for since in [since, Time::ZERO] {
-            match self.desk.client.locate((place.dir, &place.name), since, own.inode, only).await {
+            match self
+                .draft_table
+                .client
+                .locate((place.dir, &place.name), since, own.inode, only)
+                .await
+            {
                 Ok(located) => return Ok(Some(located)),
                 Err(ClientError::FsError(..) | ClientError::Forbidden) => {}
                 Err(_) => return Err(Error::OUT_OF_REACH),

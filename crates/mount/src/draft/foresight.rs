@@ -37,7 +37,10 @@ impl Draft {
     ) -> Result<()> {
         match self.write_now(caller, handle, offset, bytes.clone(), true).await {
             Err(CUT_OFF) => {
-                drop(timeout(self.desk.client.timeout(), self.until_joined(caller.thread)).await);
+                drop(
+                    timeout(self.draft_table.client.timeout(), self.until_joined(caller.thread))
+                        .await,
+                );
                 self.write_now(caller, handle, offset, bytes, false).await
             }
             outcome => outcome,
@@ -46,11 +49,11 @@ impl Draft {
 
     /// Returns once the primary is in reach, or nobody waits for that any more.
     async fn until_joined(&self, thread: Pid) {
-        let desk = &self.desk;
+        let draft_table = &self.draft_table;
         while let Some(place) = self.place()
-            && !desk.outages.is_cut_off()
-            && !desk.processes.is_doomed(thread)
-            && desk.forecast.require_primary(place.dir).await.is_err()
+            && !draft_table.outages.is_cut_off()
+            && !draft_table.processes.is_doomed(thread)
+            && draft_table.forecast.require_primary(place.dir).await.is_err()
         {
             sleep(LOOK_PERIOD).await;
         }
@@ -69,7 +72,7 @@ impl Draft {
         let (is_stream, earlier) =
             (self.writers.lock().rules.has_streamed(), work.fate.refused_write());
         let (room_bytes, charge) = self.needs(work, offset, len);
-        let forecast = &self.desk.forecast;
+        let forecast = &self.draft_table.forecast;
         let mut outcome = match is_stream || forecast.require_primary(place.dir).await.is_ok() {
             true => self.require_room(&mut work.demand, room_bytes, charge).await,
             // A file that has waited in vain does not wait again.
@@ -146,7 +149,7 @@ impl Draft {
         charge: Amount,
     ) -> Result<()> {
         let mut unsaved = None;
-        if Quotas::of(&self.desk.client).are_in_use()
+        if Quotas::of(&self.draft_table.client).are_in_use()
             && let Some(Place { dir, name }) = self.place()
         {
             let (client, onto) = {
@@ -159,7 +162,7 @@ impl Draft {
             unsaved = is_limited.then_some(UnsavedAmount { dir, onto, amount: charge });
         }
         let others = if room_bytes > 0 { demand.others_region_bytes() } else { 0 };
-        self.desk.forecast.require_room(room_bytes.saturating_add(others)).await?;
+        self.draft_table.forecast.require_room(room_bytes.saturating_add(others)).await?;
         demand.set(room_bytes, unsaved);
         Ok(())
     }

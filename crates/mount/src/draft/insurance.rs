@@ -14,7 +14,7 @@ impl Draft {
             return;
         }
         // A disk that hangs already must not hold up a writer that has no need of it.
-        let can_spare = Spool::can_spare_a_file(&self.desk.room, self.size()).await;
+        let can_spare = Spool::can_spare_a_file(&self.draft_table.room, self.size()).await;
         let work = &mut *self.work.lock().await;
         if work.fate.has_ended() {
             return;

@@ -32,7 +32,7 @@ impl Draft {
             let (None, Some(place)) = (version, self.place()) else {
                 return Ok(version.map(|version| version.inode));
             };
-            if self.desk.locks.are_local || work.unsettled.is_some() {
+            if self.draft_table.locks.are_local || work.unsettled.is_some() {
                 self.save(&mut work).await?;
                 continue;
             }
@@ -100,7 +100,7 @@ impl Draft {
         if !self.is_dirty() {
             work.guards = Guards::default();
         }
-        let (locks, processes) = (&self.desk.locks, &*self.desk.processes);
+        let (locks, processes) = (&self.draft_table.locks, &*self.draft_table.processes);
         work.guards.of(locks, thread, || {
             let (guards, file) = (locks.guards_of(processes, thread), self.writers.lock().file);
             if guards.is_empty() || processes.is_stderr(thread, file) { Vec::new() } else { guards }
@@ -117,7 +117,7 @@ impl Draft {
     /// An append has been refused for a lost lock. That would end the log for all who have it open, so this spares it
     /// if one of them has no part in that lock. Returns whether to try again.
     pub(super) fn spare_for_bystander(&self, work: &mut Work) -> bool {
-        let (locks, processes) = (&self.desk.locks, &*self.desk.processes);
+        let (locks, processes) = (&self.draft_table.locks, &*self.draft_table.processes);
         let has_lost = |it: &Guard| it.may_be_lost() && work.guards.include(it);
         let is_bystander = |&it: &Pid| !locks.guards_of(processes, it).iter().any(has_lost);
         let is_news =

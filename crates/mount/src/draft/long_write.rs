@@ -202,7 +202,7 @@ impl Draft {
     async fn between(&self, cannot_wait: impl Fn(&LongWrite) -> bool) -> MutexGuard<'_, Work> {
         let mut turn = pin!(self.long_writes.turn.lock());
         loop {
-            self.long_writes.end_if_over(&*self.desk.processes, &cannot_wait).await;
+            self.long_writes.end_if_over(&*self.draft_table.processes, &cannot_wait).await;
             if let Ok(_turn) = timeout(LOOK_EVERY, &mut turn).await {
                 return self.work.lock().await;
             }

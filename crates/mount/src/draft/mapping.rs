@@ -32,7 +32,7 @@ impl Draft {
 
     /// Comes before the kernel caches one of its pages.
     pub fn note_paging(self: &Arc<Draft>) {
-        self.desk.mapped.lock().insert(self.ino, Arc::downgrade(self));
+        self.draft_table.mapped.lock().insert(self.ino, Arc::downgrade(self));
     }
 
     pub fn note_mapped(self: &Arc<Draft>, handle: Handle) {
@@ -43,7 +43,7 @@ impl Draft {
     /// Whether the thread has a shared mapping that can write to it. Nothing if that cannot be seen.
     pub async fn is_mapped_by(&self, thread: Pid) -> Option<bool> {
         let file = self.writers.lock().file;
-        self.desk.processes.maps_to_write(thread, file).await
+        self.draft_table.processes.maps_to_write(thread, file).await
     }
 
     /// Whether a mapping by the thread may have to share the pages of one that writes. Few programs map a log, so one that
@@ -107,7 +107,7 @@ impl Draft {
         offset: u64,
         bytes: Bytes,
     ) -> Result<()> {
-        let (processes, end) = (&*self.desk.processes, offset + bytes.len() as u64);
+        let (processes, end) = (&*self.draft_table.processes, offset + bytes.len() as u64);
         self.note_mapped(handle);
         let mappers = self.writers.lock().rules.mappers();
         let work = &mut *self.work.lock().await;
@@ -124,7 +124,7 @@ impl Draft {
             work.guards = Guards::default();
         }
         for &process in &mappers {
-            let locks = &self.desk.locks;
+            let locks = &self.draft_table.locks;
             let guards = work.guards.of(locks, process, || locks.guards_of(processes, process));
             work.guards.add(guards);
         }

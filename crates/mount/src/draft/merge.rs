@@ -38,13 +38,13 @@ impl Draft {
     /// The region has caught up since.
     /// It also needs that version's count of appended bytes, which the draft's own saves do not return.
     pub(super) async fn see_newest(&self) -> Result<()> {
-        let client = &self.desk.client;
+        let client = &self.draft_table.client;
         let lacks_count = self.outline.lock().lacks_count();
         let place = self.place().filter(|_| lacks_count || !client.is_in_primary());
         let Some(place) = place else { return Ok(()) };
         let found = tokio::select! {
             found = client.lookup(&place) => found,
-            error = self.desk.until_outage(place.dir) => Err(error),
+            error = self.draft_table.until_outage(place.dir) => Err(error),
         };
         let file = match found.map(|found| found.value.entry) {
             Ok(Entry::File(file)) => Some(file),
@@ -187,7 +187,8 @@ impl Draft {
         from: u64,
         writer: &mut Writer,
     ) -> Result<bool> {
-        let mut theirs = Body::new(self.outline.lock().client.clone(), self.desk.room.clone());
+        let mut theirs =
+            Body::new(self.outline.lock().client.clone(), self.draft_table.room.clone());
         theirs.reset(Some(Base::found(kept.version, place.clone(), kept.found.clone())));
         for offset in (from..kept.version.size).step_by(PIECE_BYTES as usize) {
             match theirs.read(offset, PIECE_BYTES.min(kept.version.size - offset)).await {

@@ -69,7 +69,7 @@ use resize::Undo;
 use route::Route;
 use save::Unsettled;
 pub use spool::Room;
-pub use table::Desk;
+pub use table::DraftTable;
 use tidewater_client::{Claim, Found, FsError, Stat, Timed};
 use upload::Upload;
 
@@ -85,7 +85,7 @@ use crate::steps::Steps;
 
 pub struct Draft {
     pub ino: Ino,
-    desk: Arc<Desk>,
+    draft_table: Arc<DraftTable>,
     /// Anyone may read it at any time. Its name, length and versions change only while `work` is held.
     outline: Mutex<Outline>,
     /// Held through each write, flush, rename and save, so that they happen one after another.
@@ -167,7 +167,7 @@ impl Deref for Hold {
 impl Drop for Hold {
     fn drop(&mut self) {
         if !*self.is_released.get_mut() {
-            self.draft.desk.runtime.spawn(self.draft.clone().release());
+            self.draft.draft_table.runtime.spawn(self.draft.clone().release());
         }
     }
 }
@@ -176,17 +176,17 @@ impl Draft {
     /// A draft of `base`, or of a new file, whose name may be under a `claim`. Others find it from now on,
     /// so that two opens by the `opener`'s process share it, however close together they come.
     pub fn begin(
-        desk: &Arc<Desk>,
+        draft_table: &Arc<DraftTable>,
         opener: Pid,
         outline: Outline,
         base: Option<Base>,
         claim: Option<Claim>,
     ) -> Hold {
-        Draft::begin_with(desk, opener, outline, base, claim, |_, _| {})
+        Draft::begin_with(draft_table, opener, outline, base, claim, |_, _| {})
     }
 
     fn begin_with(
-        desk: &Arc<Desk>,
+        draft_table: &Arc<DraftTable>,
         opener: Pid,
         mut outline: Outline,
         base: Option<Base>,
@@ -198,10 +198,11 @@ impl Draft {
         }
         let number = number_of(&outline.stat);
         let lent = outline.lent_inode;
-        let ino = lent
-            .unwrap_or_else(|| if base.is_some() { desk.inodes.lock().spare() } else { number });
+        let ino = lent.unwrap_or_else(|| {
+            if base.is_some() { draft_table.inodes.lock().spare() } else { number }
+        });
         let (mut body, mut upload) =
-            (Body::new(outline.client.clone(), desk.room.clone()), Upload::default());
+            (Body::new(outline.client.clone(), draft_table.room.clone()), Upload::default());
         body.reset(base);
         upload.restart(body.kept);
         let (unsettled, fate, is_outdated) = Default::default();
@@ -213,7 +214,7 @@ impl Draft {
             unsettled,
             undo: None,
             has_private_note: false,
-            demand: Demand::new(desk.demands.clone(), ino, outline.client.user().uid),
+            demand: Demand::new(draft_table.demands.clone(), ino, outline.client.user().uid),
             unchecked: BTreeMap::new(),
             guards: Guards::default(),
             output: Output::default(),
@@ -226,10 +227,10 @@ impl Draft {
         };
         prepare(&mut outline, &mut work);
         let place = outline.place.clone();
-        let writers = Writers::new(desk.processes.clone(), [ino, number], opener);
+        let writers = Writers::new(draft_table.processes.clone(), [ino, number], opener);
         let draft = Arc::new(Draft {
             ino,
-            desk: desk.clone(),
+            draft_table: draft_table.clone(),
             outline: Mutex::new(outline),
             work: work.into(),
             writers: Mutex::new(writers),
@@ -244,9 +245,9 @@ impl Draft {
             freeing: Default::default(),
         });
         if lent.is_some() {
-            desk.inodes.lock().lend(&draft);
+            draft_table.inodes.lock().lend(&draft);
         }
-        desk.drafts.lock().insert(place.expect("a draft begins with a name"), draft.clone());
+        draft_table.drafts.lock().insert(place.expect("a draft begins with a name"), draft.clone());
         Hold { draft, is_released: AtomicBool::new(false) }
     }
 
@@ -287,12 +288,12 @@ impl Draft {
     }
 
     fn path(&self) -> String {
-        self.place().map(|place| self.desk.inodes.lock().path(&place)).unwrap_or_default()
+        self.place().map(|place| self.draft_table.inodes.lock().path(&place)).unwrap_or_default()
     }
 
     /// What the cluster has at `place`.
     async fn look_up(&self, place: &Place) -> Result<Option<Timed<Found>>> {
-        match self.desk.client.lookup(place).await {
+        match self.draft_table.client.lookup(place).await {
             Err(error) if error.is(FsError::NotFound) => Ok(None),
             found => Ok(Some(found?)),
         }
@@ -368,8 +369,8 @@ impl Draft {
 
     fn leave_table(&self) {
         if let Some(place) = self.place() {
-            self.desk.drafts.lock().remove(&place, self);
-            self.desk.failed.lock().remove(&place, self);
+            self.draft_table.drafts.lock().remove(&place, self);
+            self.draft_table.failed.lock().remove(&place, self);
         }
     }
 
@@ -384,7 +385,7 @@ impl Draft {
     ) -> Result<()> {
         let (thread, len) = (caller.thread, bytes.len() as u64);
         let long = match offset {
-            None => self.long_writes.resume(&*self.desk.processes, thread, len).await,
+            None => self.long_writes.resume(&*self.draft_table.processes, thread, len).await,
             Some(_) => None,
         };
         let mut work = self.work.lock().await;
@@ -492,7 +493,7 @@ impl Draft {
     /// permissions allowed its open. That would not hold of a draft that began as a new file, or as another one.
     fn prepare_rewrite(&self, body: &mut Body) {
         if self.outline.lock().is_write_only {
-            body.read_base_as(&self.desk.client);
+            body.read_base_as(&self.draft_table.client);
         }
     }
 
@@ -505,13 +506,15 @@ impl Draft {
     ) -> Result<T> {
         let began = Instant::now();
         let attempt = async || match fetch().await {
-            Err(Error::OUT_OF_REACH) if began.elapsed() >= self.desk.client.timeout() => Ok(None),
+            Err(Error::OUT_OF_REACH) if began.elapsed() >= self.draft_table.client.timeout() => {
+                Ok(None)
+            }
             fetched => fetched.map(Some),
         };
-        self.desk
+        self.draft_table
             .outages
             .ride_out(thread, attempt)
             .await?
-            .ok_or_else(|| Error::unserved(self.desk.client.is_overloaded()))
+            .ok_or_else(|| Error::unserved(self.draft_table.client.is_overloaded()))
     }
 }

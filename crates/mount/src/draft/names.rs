@@ -104,8 +104,8 @@ impl Draft {
 
     /// The caller holds `work`.
     pub(super) fn move_to(&self, place: &Place) {
-        let mut drafts = self.desk.drafts.lock();
-        self.outline.lock().moved_at = self.desk.client.seen();
+        let mut drafts = self.draft_table.drafts.lock();
+        self.outline.lock().moved_at = self.draft_table.client.seen();
         let from = self.outline.lock().place.replace(place.clone());
         if let Some(draft) = from.and_then(|from| drafts.remove(&from, self)) {
             drafts.insert(place.clone(), draft);
@@ -122,7 +122,7 @@ impl Draft {
             (place, others, outline.version().map(|it| it.inode.number()), outline.is_listed())
         };
         // Any write fences the request that is in doubt, and later lookups show what that did, however far the region lags.
-        self.desk.client.require_writes(place.dir).await?;
+        self.draft_table.client.require_writes(place.dir).await?;
         for name in std::iter::once(&place).chain(&others) {
             let is_own = match self.look_up(name).await?.map(|found| found.value.entry) {
                 Some(Entry::File(file)) => Some(file.inode().number()) == own,
@@ -292,7 +292,7 @@ impl Frozen<'_> {
     pub fn unlink(&mut self) {
         self.draft.leave_table();
         self.draft.outline.lock().place = None;
-        self.draft.desk.nameless.lock().push(Arc::downgrade(self.draft));
+        self.draft.draft_table.nameless.lock().push(Arc::downgrade(self.draft));
         self.work.demand.clear();
         self.work.body.spool.unname();
         self.work.claim = None;

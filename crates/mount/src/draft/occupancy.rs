@@ -16,7 +16,7 @@ use tidewater_protocol::lease::LIST_CLAIM_AFTER;
 use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::timeout;
 
-use super::Desk;
+use super::DraftTable;
 use crate::error::Result;
 
 /// How often a mount looks whether it still needs a directory. A guess: files that are created one after another
@@ -56,17 +56,18 @@ impl Occupancies {
     }
 }
 
-impl Desk {
+impl DraftTable {
     /// Begins to occupy `dir` for the user of `client`. The result must be kept until the new file has its draft.
-    pub fn occupy(self: &Arc<Desk>, client: &Client, dir: DirId) -> Option<Arc<Occupancy>> {
+    pub fn occupy(self: &Arc<DraftTable>, client: &Client, dir: DirId) -> Option<Arc<Occupancy>> {
         let kept = self.occupancies.kept.clone().try_read_owned().ok();
         let kept = kept.filter(|_| !self.locks.are_local)?;
         let mut all = self.occupancies.all.lock();
         let occupancy = all.entry((dir, client.user().uid)).or_insert_with(|| {
-            let (desk, client, own) = (self.clone(), client.clone(), Arc::<Occupancy>::default());
+            let (draft_table, client, own) =
+                (self.clone(), client.clone(), Arc::<Occupancy>::default());
             let occupancy = own.clone();
             self.runtime.spawn(async move {
-                desk.keep_occupied(&client, dir, &own).await;
+                draft_table.keep_occupied(&client, dir, &own).await;
                 drop(kept);
             });
             occupancy

@@ -68,7 +68,7 @@ impl Draft {
             return;
         }
         if let Some((place, version)) = self.place().zip(std::mem::take(&mut work.output).saved) {
-            Box::pin(self.desk.endings.announce(place, version)).await;
+            Box::pin(self.draft_table.endings.announce(place, version)).await;
         }
     }
 }

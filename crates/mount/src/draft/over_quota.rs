@@ -61,7 +61,7 @@ impl Frozen<'_> {
         let attempt = {
             let mut outline = draft.outline.lock();
             let is_dated = outline.describe(writer.set_path(&place)?, onto);
-            draft.desk.locks.fence(outline.stat.inode(), &mut writer);
+            draft.draft_table.locks.fence(outline.stat.inode(), &mut writer);
             outline.being_saved = outline.unsaved.take();
             Attempt { place, onto, id: writer.id(), from, size: outline.stat.size, is_dated }
         };

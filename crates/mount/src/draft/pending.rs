@@ -21,7 +21,7 @@ use super::route::Route;
 use super::save::{Attempt, Unsettled};
 use super::spool::{Outlives, Spool};
 use super::sums::{Sums, unseal};
-use super::{Base, Desk, Draft, Origin, Outline, Output, Work};
+use super::{Base, Draft, DraftTable, Origin, Outline, Output, Work};
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::inodes::Place;
@@ -142,8 +142,8 @@ impl Draft {
             && !std::mem::replace(&mut work.is_marked, true)
         {
             let saved = self.outline.lock().version();
-            self.desk.prefixes.mark_pending(&place, work.body.spool.file_name(), saved);
-            self.desk.prefixes.write_unwritten().await;
+            self.draft_table.prefixes.mark_pending(&place, work.body.spool.file_name(), saved);
+            self.draft_table.prefixes.write_unwritten().await;
         }
     }
 
@@ -241,7 +241,7 @@ impl Draft {
     ) -> tidewater_client::Result<()> {
         if work.body.spool.note_outlives() == Some(Outlives::APowerCut) {
             writer.finish().await?;
-            self.desk.client.require_writes(place.dir).await?;
+            self.draft_table.client.require_writes(place.dir).await?;
         }
         Ok(())
     }
@@ -255,7 +255,7 @@ impl Draft {
         });
         Note {
             format: FORMAT,
-            left_by: self.desk.identity(),
+            left_by: self.draft_table.identity(),
             user: outline.client.user().clone(),
             place: (place.dir, place.name),
             access: outline.stat.access,
@@ -280,13 +280,13 @@ impl Draft {
     }
 }
 
-impl Desk {
+impl DraftTable {
     pub(super) fn identity(&self) -> (ClusterId, User) {
         (self.client.map().cluster, self.client.user().clone())
     }
 
     /// Takes up the logs that earlier mounts have left in the spool. They are saved like any other.
-    pub async fn take_up_logs(self: &Arc<Desk>) {
+    pub async fn take_up_logs(self: &Arc<DraftTable>) {
         let identity = self.identity();
         let read = move |note: &[u8], len: u64| {
             Note::read(note, len).map(|note| (note.0.left_by == identity).then_some(note))
@@ -296,7 +296,7 @@ impl Desk {
         }
     }
 
-    async fn take_up(self: &Arc<Desk>, note: Note, spool: Spool) {
+    async fn take_up(self: &Arc<DraftTable>, note: Note, spool: Spool) {
         let (client, (dir, name)) = (self.client.as_user(note.user), note.place);
         client.inherit_versions();
         let place = Place { dir, name };

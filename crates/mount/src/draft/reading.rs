@@ -154,9 +154,9 @@ impl Draft {
     pub async fn refresh_lengths(&self, holders: impl IntoIterator<Item = (Pid, Ino)>) {
         for (thread, ino) in holders {
             self.readers.lock().view_lengths.begin_refresh(ino);
-            let processes = self.desk.processes.clone();
+            let processes = self.draft_table.processes.clone();
             let refresh = move || processes.refresh_length(thread, ino);
-            if let Some(seen) = self.desk.client.env().blocking(refresh).await {
+            if let Some(seen) = self.draft_table.client.env().blocking(refresh).await {
                 self.readers.lock().view_lengths.end_refresh(ino, seen);
             }
         }
@@ -171,7 +171,7 @@ impl Draft {
         };
         // The read keeps its page locked, and the kernel drops that page when it takes a shorter length.
         let draft = self.clone();
-        self.desk.runtime.spawn(async move {
+        self.draft_table.runtime.spawn(async move {
             if let Ok(_showing) = draft.showing.try_lock() {
                 draft.refresh_lengths([(thread, view)]).await;
             }
@@ -242,7 +242,7 @@ impl Draft {
             let len = old.version.size.min(end).saturating_sub(offset);
             let fetch = work.body.fetch_from(old, offset, len);
             drop(work);
-            return self.desk.outages.ride_out(thread, || fetch.finish()).await;
+            return self.draft_table.outages.ride_out(thread, || fetch.finish()).await;
         }
         if !is_direct && !has_view && self.longest_left_behind().is_some() {
             // The readers that an append has left behind on this inode would be given the page too.
@@ -261,7 +261,7 @@ impl Draft {
         let fetch = self.begin_read(&work, offset, len.into()).await.map_err(|_| Error::GONE)?;
         // The wait has no limit, and a rename that waited behind it would keep the kernel's locks on directories.
         drop(work);
-        self.desk.outages.ride_out(thread, || fetch.finish()).await
+        self.draft_table.outages.ride_out(thread, || fetch.finish()).await
     }
 
     /// A lock or a truncation has brought the chosen open files to its version. Returns whether any had another.

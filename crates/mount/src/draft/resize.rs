@@ -36,7 +36,7 @@ impl Draft {
         let file = self.writers.lock().file;
         let is_log = self.place().is_some()
             && ((self.is_log() && !self.is_private_rewrite())
-                || self.desk.processes.is_stderr(thread, file));
+                || self.draft_table.processes.is_stderr(thread, file));
         if !is_log || !self.prepare_log(thread, &mut work, size).await? {
             let shrinks = size < self.size();
             self.set_size(caller, &mut work, size).await?;
@@ -62,7 +62,7 @@ impl Draft {
             let outline = self.outline.lock();
             (outline.unsaved, outline.only_grows() || outline.may_yield())
         };
-        let (body, empty) = (&mut work.body, Spool::new(self.desk.room.clone()));
+        let (body, empty) = (&mut work.body, Spool::new(self.draft_table.room.clone()));
         let cut_off = (size <= body.kept).then(|| {
             (
                 body.kept,
@@ -201,7 +201,9 @@ impl Draft {
 
     /// The version that a save would meet in the primary, and where.
     pub(super) async fn find_newest(&self) -> Result<Option<(Version, Place)>> {
-        let (client, Some(place)) = (&self.desk.client, self.place()) else { return Ok(None) };
+        let (client, Some(place)) = (&self.draft_table.client, self.place()) else {
+            return Ok(None);
+        };
         let find = async {
             if client.must_catch_up() {
                 client.sync().await?;
@@ -214,10 +216,12 @@ impl Draft {
         };
         let found = tokio::select! {
             found = find => found,
-            error = self.desk.until_outage(place.dir) => Err(error.into()),
+            error = self.draft_table.until_outage(place.dir) => Err(error.into()),
         };
         match found {
-            Err(Error::OUT_OF_REACH) => Err(Error::unserved(self.desk.client.is_overloaded())),
+            Err(Error::OUT_OF_REACH) => {
+                Err(Error::unserved(self.draft_table.client.is_overloaded()))
+            }
             found => Ok(found?.and_then(|(found, place)| Some((version_of(&found)?, place)))),
         }
     }

@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use tidewater_client::Time;
 
-use super::Desk;
+use super::DraftTable;
 
-impl Desk {
+impl DraftTable {
     /// Shares it, and has it go back in time whenever its client does.
-    pub fn following_rewinds(self) -> Arc<Desk> {
-        let desk = Arc::new(self);
-        let weak = Arc::downgrade(&desk);
-        desk.client.on_rewind(move |now| weak.upgrade().iter().for_each(|it| it.rewind(now)));
-        desk
+    pub fn following_rewinds(self) -> Arc<DraftTable> {
+        let draft_table = Arc::new(self);
+        let weak = Arc::downgrade(&draft_table);
+        draft_table
+            .client
+            .on_rewind(move |now| weak.upgrade().iter().for_each(|it| it.rewind(now)));
+        draft_table
     }
 
     fn rewind(&self, now: Time) {

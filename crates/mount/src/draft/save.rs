@@ -74,7 +74,11 @@ impl Draft {
         if let Some(place) =
             self.place().filter(|_| !is_told || seen.is_some_and(|it| it.size == 0))
         {
-            self.desk.note_outdated(place, seen, if is_told { Loss::Told } else { Loss::Unheard });
+            self.draft_table.note_outdated(
+                place,
+                seen,
+                if is_told { Loss::Told } else { Loss::Unheard },
+            );
         }
         match error {
             Error(libc::EROFS | libc::EAGAIN) if is_shared => Error(libc::ETIMEDOUT),
@@ -237,7 +241,7 @@ impl Draft {
         };
         let outcome = attempts.await.map_err(|error| match error {
             // The bytes that it keeps of the last version could not be read.
-            Error::OUT_OF_REACH if !self.desk.client.is_overloaded() => Error(libc::EROFS),
+            Error::OUT_OF_REACH if !self.draft_table.client.is_overloaded() => Error(libc::EROFS),
             error => error,
         });
         self.after_save(work, outcome).await;
@@ -254,7 +258,7 @@ impl Draft {
             self.require_unlinked().await?;
         }
         let unchecked: Vec<_> = work.unchecked.values().flatten().cloned().collect();
-        match require_current(&self.desk.client, &unchecked).await {
+        match require_current(&self.draft_table.client, &unchecked).await {
             Err(Error::CONFLICT) => return Err(self.fail(work, Error::CONFLICT)),
             checked => checked.map(|()| work.unchecked.clear())?,
         }
@@ -279,7 +283,7 @@ impl Draft {
             let (attempt, fence) = {
                 let mut outline = self.outline.lock();
                 let is_dated = outline.describe(sending.writer.set_path(&place)?, onto);
-                let fence = self.desk.locks.fence(outline.stat.inode(), &mut sending.writer);
+                let fence = self.draft_table.locks.fence(outline.stat.inode(), &mut sending.writer);
                 outline.being_saved = outline.unsaved.take();
                 let (id, size) = (sending.writer.id(), outline.stat.size);
                 (Attempt { place, onto, id, from, size, is_dated }, fence)
@@ -369,7 +373,7 @@ impl Draft {
             self.note_ahead(work).await;
         }
         if self.settle(work).await.is_err() && !work.fate.has_ended() {
-            return Err(Error::unserved(self.desk.client.is_overloaded()));
+            return Err(Error::unserved(self.draft_table.client.is_overloaded()));
         }
         self.finish_if_left(work).await;
         Ok(())
@@ -383,7 +387,7 @@ impl Draft {
             Err(ClientError::FsError(..)) => None,
             Err(ClientError::OutcomeUnknown(RpcError::Expired)) => {
                 let request = unsettled.writer.in_doubt().expect("it has just been asked about");
-                match Box::pin(self.desk.client.find_forgotten_save(request)).await {
+                match Box::pin(self.draft_table.client.find_forgotten_save(request)).await {
                     Err(ClientError::OutcomeUnknown(RpcError::Expired)) => {
                         return Err(self.fail(work, Error(libc::ETIMEDOUT)));
                     }
@@ -420,14 +424,14 @@ impl Draft {
             (attempt, saved);
         // The mark goes before the bytes do, or it would say that those were lost.
         if self.outline.lock().unsaved.is_none() && std::mem::take(&mut work.is_marked) {
-            self.desk.prefixes.unmark(&place);
-            self.desk.prefixes.write_unwritten().await;
+            self.draft_table.prefixes.unmark(&place);
+            self.draft_table.prefixes.write_unwritten().await;
         }
         work.has_saved = true;
         work.output.note_saved(version);
-        self.desk.stats.count_save(size - from);
-        self.desk.note_saved(&place, matches!(onto, Onto::Append(_)));
-        self.desk.locks.note_saved(Timed { time, value: version });
+        self.draft_table.stats.count_save(size - from);
+        self.draft_table.note_saved(&place, matches!(onto, Onto::Append(_)));
+        self.draft_table.locks.note_saved(Timed { time, value: version });
         if let Some(claim) = work.claim.take() {
             claim.saved();
         }
@@ -452,7 +456,7 @@ impl Draft {
             self.readers.lock().settle(version.size == size + onto.carried());
             let date = outline.client.date_of(time);
             if is_dated && outline.is_date_shown && outline.pending.mtime != Some(SetTime::Now) {
-                self.desk.ctimes.note_save(
+                self.draft_table.ctimes.note_save(
                     version.inode.number().0,
                     outline.stat.ctime,
                     (time, date),
@@ -467,8 +471,8 @@ impl Draft {
             if !work.body.stays_local(size) || from != 0 || version.size != size {
                 let base = Base::saved(version, place, time);
                 let mut ids = std::iter::once(id).chain(work.body.pinned_id());
-                ids.find(|it| it.veiled() == version.id)
-                    .inspect(|&it| base.pin(&self.desk.client, it));
+                ids.find(|it| it.redacted() == version.id)
+                    .inspect(|&it| base.pin(&self.draft_table.client, it));
                 work.body.reset(Some(base));
             }
             work.upload.restart(version.size);
@@ -511,14 +515,14 @@ impl Draft {
             self.set_aside(work, why).await;
         } else if let Some(place) = self.place().filter(|_| !self.is_dirty()) {
             let stat = self.outline.lock().stat;
-            self.desk.inodes.lock().retire(self.ino, place, stat);
+            self.draft_table.inodes.lock().retire(self.ino, place, stat);
         }
         work.fate.note_finished();
         self.writers.lock().forget_mappers();
         work.demand.clear();
         self.leave_table();
         let lent = self.outline.lock().lent_inode.take();
-        lent.inspect(|&it| self.desk.inodes.lock().take_back(it));
+        lent.inspect(|&it| self.draft_table.inodes.lock().take_back(it));
         work.body.reset(None);
         work.upload.restart(0);
         if let Some(claim) = work.claim.take() {

@@ -10,7 +10,7 @@ use super::{Base, Draft, Frozen};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::fs::Handle;
-use crate::inodes::{Place, is_veiled, stat_of_found};
+use crate::inodes::{Place, is_redacted, stat_of_found};
 
 impl Draft {
     /// Comes before each change, with `work` held. Its save would be refused, but not every program hears of that.
@@ -20,10 +20,10 @@ impl Draft {
         }
         let look = async {
             // Only the primary can say no to a write.
-            self.desk.client.catch_up().await?;
+            self.draft_table.client.catch_up().await?;
             self.newest().await.map_err(|it| {
                 if it == Error::OUT_OF_REACH {
-                    Error::unserved(self.desk.client.is_overloaded())
+                    Error::unserved(self.draft_table.client.is_overloaded())
                 } else {
                     it
                 }
@@ -65,7 +65,7 @@ impl Draft {
         let mut work = self.work.lock().await;
         work.require_sound()?;
         let is_shareable = file.records().next().is_some()
-            && !is_veiled(file)
+            && !is_redacted(file)
             && may_read(self.outline.lock().client.user(), file.access);
         let goes_on = range.start == self.size()
             && (range.start == 0 || work.body.original() == Some(version));
@@ -76,7 +76,11 @@ impl Draft {
             is_shareable && goes_on && is_untroubled && !range.is_empty() && !self.is_log();
         let target = self.place().filter(|_| may_share).ok_or(Error::COPY_BY_HAND)?;
         // A write knows what to do in an outage.
-        self.desk.forecast.require_primary(target.dir).await.map_err(|_| Error::COPY_BY_HAND)?;
+        self.draft_table
+            .forecast
+            .require_primary(target.dir)
+            .await
+            .map_err(|_| Error::COPY_BY_HAND)?;
         self.admit_write(&mut work, thread, handle).await?;
         self.foresee_copy(&mut work, range.end).await?;
         if range.start == 0 {

@@ -379,12 +379,12 @@ impl Spool {
         }
     }
 
-    /// Evicts nothing. Bytes that are soon to be sent come with the `patience` for which they wait for memory.
+    /// Evicts nothing. Bytes that are soon to be sent come with the `time_limit` for which they wait for memory.
     pub async fn try_to_write(
         &mut self,
         offset: u64,
         bytes: Bytes,
-        patience: Option<Duration>,
+        time_limit: Option<Duration>,
     ) -> io::Result<()> {
         let range = range_of(offset, &bytes);
         if range.is_empty() {
@@ -400,7 +400,7 @@ impl Spool {
         for gap in rest {
             let (at, part) = (gap.start, bytes.slice(within(offset, &gap)));
             self.split_sums(&gap).await;
-            if let Some(memory) = self.memory_for(&gap, patience).await {
+            if let Some(memory) = self.memory_for(&gap, time_limit).await {
                 self.held.push(at, part, memory);
                 self.sums.remove(gap.clone());
                 self.filed.remove(gap);
@@ -430,7 +430,7 @@ impl Spool {
     async fn memory_for(
         &self,
         range: &Range<u64>,
-        patience: Option<Duration>,
+        time_limit: Option<Duration>,
     ) -> Option<OwnedSemaphorePermit> {
         let cost = self.held.cost(range.start, (range.end - range.start) as usize);
         let is_last = range.start >= self.held.end();
@@ -441,11 +441,12 @@ impl Spool {
         {
             return Some(memory);
         }
-        let (patience, streaming) = (patience.filter(|_| is_last)?, self.room.streaming.clone());
-        if patience.is_zero() {
+        let (time_limit, streaming) =
+            (time_limit.filter(|_| is_last)?, self.room.streaming.clone());
+        if time_limit.is_zero() {
             return streaming.try_acquire_many_owned(cost).ok();
         }
-        tokio::time::timeout(patience, streaming.acquire_many_owned(cost)).await.ok()?.ok()
+        tokio::time::timeout(time_limit, streaming.acquire_many_owned(cost)).await.ok()?.ok()
     }
 
     pub fn sums(&self) -> &Sums {

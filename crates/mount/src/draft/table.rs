@@ -32,12 +32,12 @@ use crate::stats::Counters;
 const LOOK_FOR_OUTAGE_EVERY: Duration = Duration::from_secs(1);
 
 /// The longest that a call waits for the primary, if it also works without. A guess, far above a failover.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How many names are remembered for longer than [`KEEP_FOR`] as holding part of a stream. A guess: a few megabytes.
 const MAX_OUTDATED: usize = 1 << 16;
 
-pub struct Desk {
+pub struct DraftTable {
     /// Has the rights of the mount's credential.
     pub client: Client,
     pub drafts: Mutex<Drafts>,
@@ -95,10 +95,15 @@ impl Outdated {
     }
 }
 
-impl Desk {
-    pub fn new(client: Client, room: Room, locks: Locks, processes: Arc<dyn Processes>) -> Desk {
+impl DraftTable {
+    pub fn new(
+        client: Client,
+        room: Room,
+        locks: Locks,
+        processes: Arc<dyn Processes>,
+    ) -> DraftTable {
         let (changes, stats) = (Arc::new(Changes::new()), Arc::new(Counters::default()));
-        Desk {
+        DraftTable {
             forecast: Forecast::new(&client),
             endings: Endings::new(client.clone(), room.directory.clone()).into(),
             prefixes: Prefixes::new(client.clone(), room.directory.clone()).into(),
@@ -155,7 +160,7 @@ impl Desk {
         tokio::select! {
             biased;
             answer = answer => Some(answer),
-            _ = tokio::time::timeout(PATIENCE, self.until_outage(dir)) => None,
+            _ = tokio::time::timeout(TIMEOUT, self.until_outage(dir)) => None,
         }
     }
 
@@ -208,22 +213,22 @@ impl Desk {
 
     /// A stream that is no log has failed at `place`. Another machine may have changed the file, so no version there
     /// is renamed until a lookup has shown which one the stream has left behind.
-    pub(super) fn note_cut_short(self: &Arc<Desk>, place: Place) {
+    pub(super) fn note_cut_short(self: &Arc<DraftTable>, place: Place) {
         self.note_outdated(place.clone(), None, Loss::Output);
         self.prefixes.mark_cut_short(&place, None);
-        let desk = self.clone();
+        let draft_table = self.clone();
         self.runtime.spawn(async move {
-            let found = desk.client.lookup(&place).await.map(|found| found.value.entry);
-            let mut outdated = desk.outdated.lock();
+            let found = draft_table.client.lookup(&place).await.map(|found| found.value.entry);
+            let mut outdated = draft_table.outdated.lock();
             match found {
                 Ok(Entry::File(file)) => {
                     if let Some(it) = outdated.get_mut(&place) {
                         let left = *it.version.get_or_insert(file.version());
-                        desk.prefixes.mark_cut_short(&place, Some(left));
+                        draft_table.prefixes.mark_cut_short(&place, Some(left));
                     }
                 }
                 Err(error) if !error.is(FsError::NotFound) => {}
-                _ => desk.forget_outdated(&mut outdated, &place),
+                _ => draft_table.forget_outdated(&mut outdated, &place),
             }
         });
     }
@@ -275,7 +280,7 @@ impl Desk {
     }
 
     /// Begins to save each stream that has grown, and keeps the date and the saved bytes at hand for files that stay open.
-    pub fn tend_drafts(self: &Arc<Desk>) {
+    pub fn tend_drafts(self: &Arc<DraftTable>) {
         let mut outdated = self.outdated.lock();
         let has_room = outdated.len() <= MAX_OUTDATED;
         outdated
@@ -298,10 +303,10 @@ impl Desk {
             self.runtime.spawn(draft.clone().keep_trail());
             let tending = draft.clone().tend_upload();
             self.runtime.spawn(draft.clone().find_base().then(|()| tending));
-            let desk = self.clone();
+            let draft_table = self.clone();
             self.runtime.spawn(async move {
                 // A line may say that the mapped file is ready.
-                desk.until_unmapped(draft.client().user().uid).await;
+                draft_table.until_unmapped(draft.client().user().uid).await;
                 draft.save_if_growing().await;
             });
         }

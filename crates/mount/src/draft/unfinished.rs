@@ -24,7 +24,7 @@ use super::body::{Base, Body, PIECE_BYTES, may_read};
 use super::spool::Spool;
 use super::sums::{Sums, unseal};
 use super::waiting::{Setback, Ticket};
-use super::{Desk, Draft};
+use super::{Draft, DraftTable};
 use crate::error::{Error, Result};
 use crate::inodes::Place;
 
@@ -76,25 +76,27 @@ impl Note {
 impl Draft {
     /// Takes the spool of a `body` of that `size`, which will never be saved.
     pub(super) async fn keep_unsaved(&self, body: &mut Body, size: u64, why: Error) {
-        let (desk, path) = (&self.desk, self.path());
-        desk.stats.count_unsaved_file();
+        let (draft_table, path) = (&self.draft_table, self.path());
+        draft_table.stats.count_unsaved_file();
         body.spool.settle_copies(0).await;
         let Some(note) = self.note_unfinished(body, size, path.clone()) else {
             return tracing::warn!(path, %why, "a file was not saved");
         };
         tracing::warn!(path, %why, "a file was not saved; its bytes are kept as an unfinished version");
-        let mut spool = std::mem::replace(&mut body.spool, Spool::new(desk.room.clone()));
+        let mut spool = std::mem::replace(&mut body.spool, Spool::new(draft_table.room.clone()));
         let note = Arc::new(note);
-        match desk.room.waiting.add(&mut spool, note.clone()).await {
+        match draft_table.room.waiting.add(&mut spool, note.clone()).await {
             Ok(()) => {
                 // A log's spool has its file locked.
                 drop(spool);
-                desk.send_unfinished();
+                draft_table.send_unfinished();
             }
             Err(no_room) => {
-                let desk = desk.clone();
-                self.desk.runtime.spawn(async move {
-                    let sent = desk.require_welcome(&note).and_then(|()| desk.store(&note, spool));
+                let draft_table = draft_table.clone();
+                self.draft_table.runtime.spawn(async move {
+                    let sent = draft_table
+                        .require_welcome(&note)
+                        .and_then(|()| draft_table.store(&note, spool));
                     if let Err(error) = sent.await {
                         tracing::warn!(path, %no_room, %error, "a file was neither saved nor kept");
                     }
@@ -104,7 +106,7 @@ impl Draft {
     }
 
     fn note_unfinished(&self, body: &Body, size: u64, path: String) -> Option<Note> {
-        let (outline, client) = (self.outline.lock(), &self.desk.client);
+        let (outline, client) = (self.outline.lock(), &self.draft_table.client);
         let Place { dir, name } = outline.place.clone().filter(|_| !outline.is_discarded)?;
         let len = size.checked_sub(body.kept).filter(|&len| len > 0)?;
         // A user who may only write the file must not get to read what others have put there.
@@ -114,7 +116,7 @@ impl Draft {
         let base = body.base_seen().filter(|_| body.kept > 0);
         Some(Note {
             format: FORMAT,
-            left_by: self.desk.identity(),
+            left_by: self.draft_table.identity(),
             user: if has_secrets { client.user() } else { writer }.clone(),
             place: (dir, name),
             path,
@@ -129,7 +131,7 @@ impl Draft {
     }
 }
 
-impl Desk {
+impl DraftTable {
     /// This mount has removed the file at `place`, at `time`. Drafts of that file whose save had failed leave nothing.
     pub async fn discard_failed(&self, place: &Place, time: Time) {
         let failed = self.failed.lock().at(place);
@@ -144,7 +146,7 @@ impl Desk {
     }
 
     /// Takes up the unfinished versions that other mounts have left in the spool.
-    pub async fn take_up_unfinished(self: &Arc<Desk>) {
+    pub async fn take_up_unfinished(self: &Arc<DraftTable>) {
         let identity = self.identity();
         let read = move |bytes: &[u8]| match bytes.first() {
             Some(&FORMAT) => match unseal::<Note>(bytes) {
@@ -161,13 +163,13 @@ impl Desk {
     }
 
     /// Begins to send those whose turn has come.
-    pub fn send_unfinished(self: &Arc<Desk>) {
+    pub fn send_unfinished(self: &Arc<DraftTable>) {
         for ticket in self.room.waiting.due(self.client.map().retention) {
             self.runtime.spawn(self.clone().send(ticket));
         }
     }
 
-    async fn send(self: Arc<Desk>, ticket: Ticket) {
+    async fn send(self: Arc<DraftTable>, ticket: Ticket) {
         let (waiting, note) = (&self.room.waiting, &ticket.note);
         let attempt = async {
             let _turn = waiting.turn().await;

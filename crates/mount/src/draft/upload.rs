@@ -144,14 +144,15 @@ impl Upload {
             Err(Error(libc::ENOSPC)) => {}
             outcome => return outcome,
         }
-        for other in draft.desk.uploading().into_iter().filter(|it| it.ino != draft.ino) {
-            draft.desk.runtime.spawn(other.free_memory());
+        for other in draft.draft_table.uploading().into_iter().filter(|it| it.ino != draft.ino) {
+            draft.draft_table.runtime.spawn(other.free_memory());
         }
         if !written.is_empty() {
             self.advance(draft, body, true).await;
         }
-        let patience = self.run.as_ref().map_or(Duration::ZERO, |_| draft.desk.client.timeout());
-        match body.write_to_send(offset, bytes.clone(), patience).await {
+        let timeout =
+            self.run.as_ref().map_or(Duration::ZERO, |_| draft.draft_table.client.timeout());
+        match body.write_to_send(offset, bytes.clone(), timeout).await {
             Err(Error(libc::ENOSPC)) => body.write(offset, bytes).await,
             outcome => outcome,
         }
@@ -203,7 +204,7 @@ impl Upload {
             }
             let stream = self.stream.as_mut().expect("it has begun");
             while stream.sent + if drains { 1 } else { stream.span_bytes } <= end {
-                let _turn = draft.desk.turns.growing.acquire().await;
+                let _turn = draft.draft_table.turns.growing.acquire().await;
                 stream.span_bytes = stream.writer.span_bytes().await?;
                 let next = stream.sent + stream.span_bytes;
                 if drains || next <= end {
@@ -233,7 +234,7 @@ impl Upload {
         let parts = may_patch.then(|| body.parts(size, shares));
         let stream = self.stream.take().filter(|it| it.from == from || shares);
         self.run = None;
-        let Turns { large, small, .. } = &draft.desk.turns;
+        let Turns { large, small, .. } = &draft.draft_table.turns;
         let left = size - stream.as_ref().map_or(from, |it| it.sent);
         let turns = if left > PIECE_BYTES { large } else { small };
         let _turn = turns.clone().acquire_owned().await.expect("the turns are never closed");
@@ -354,7 +355,7 @@ impl Draft {
             return;
         }
         body.spool.settle_copies(0).await;
-        let client = &self.desk.client;
+        let client = &self.draft_table.client;
         let is_old = |born: Time| client.now().since(born) >= client.map().care.abandon_after / 2;
         if body.oldest_needed_upload().is_some_and(is_old) {
             let run = Run { range: 0..self.size(), stray_bytes: 0 };

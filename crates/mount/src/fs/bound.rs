@@ -81,8 +81,9 @@ impl FileSystem {
     /// Only a bind mount and a descriptor's link in `/proc` lead to an inode with no lookup.
     pub(super) async fn may_be_by_bind_mount(&self, caller: &Caller, ino: Ino) -> Result<bool> {
         let inode = self.inode(ino)?;
-        let is_listed =
-            |it: Place| self.desk.processes.may_have_bound(caller.thread, it.name.as_bytes());
+        let is_listed = |it: Place| {
+            self.draft_table.processes.may_have_bound(caller.thread, it.name.as_bytes())
+        };
         // Once it has been lent, the kernel may list the bind mount under any name that the file has had since.
         let may_be_bound = || inode.bound.is_some() || inode.place.is_some_and(is_listed);
         if caller.walked.end == Some(ino) || !may_be_bound() {
@@ -113,12 +114,13 @@ impl FileSystem {
             };
             caller.require(stat.access, permissions_for(flags))?;
             self.outwait_readers(ino, |_| false).await;
-            if self.desk.inodes.lock().reserve(ino, (&stat, &file)) {
+            if self.draft_table.inodes.lock().reserve(ino, (&stat, &file)) {
                 let base = Base::saved(file.version(), place.clone(), stat.as_of);
                 base.pin(&self.client, file.id);
                 let outline = Outline::of_saved_file(caller, place, stat, &file);
                 let outline = Outline { lent_inode: Some(ino), ..outline };
-                let draft = Draft::begin(&self.desk, caller.thread, outline, Some(base), None);
+                let draft =
+                    Draft::begin(&self.draft_table, caller.thread, outline, Some(base), None);
                 return self.show_draft(&draft).await.map(|()| draft);
             } else if began.elapsed() >= READER_GRACE && self.inode(ino)?.draft.is_none() {
                 return Err(Error::WALK_AGAIN);
@@ -135,7 +137,7 @@ impl FileSystem {
         flags: i32,
     ) -> Result<Option<Hold>> {
         let is_lent = || {
-            self.desk
+            self.draft_table
                 .inodes
                 .lock()
                 .get(ino)

@@ -61,7 +61,9 @@ impl FileSystem {
     /// The caller's open files that a directory at `place` stands for. Those that `fcntl` has locked need no other lock.
     fn locked_by(&self, caller: &Caller, place: &Place) -> Vec<Arc<Open>> {
         let Some(name) = place.name.as_bytes().strip_suffix(b".lock") else { return Vec::new() };
-        let Some(thread) = self.desk.processes.thread(caller.thread) else { return Vec::new() };
+        let Some(thread) = self.draft_table.processes.thread(caller.thread) else {
+            return Vec::new();
+        };
         let place_of = |open: &Open| match open.draft() {
             Some(draft) => draft.place(),
             None => self.inode(open.ino).ok()?.place,

@@ -39,7 +39,7 @@ impl FileSystem {
         open: &Open,
         ending: &Lock,
     ) -> Result<()> {
-        let holder = self.desk.processes.thread(thread);
+        let holder = self.draft_table.processes.thread(thread);
         let mut saved = Ok(());
         if let Some(holder) = &holder {
             let file = open.file_number();
@@ -65,7 +65,8 @@ impl FileSystem {
         if lock.process == unlocker.process {
             return None;
         }
-        let alive = |id| self.desk.processes.thread(id).filter(|it| it.life == Life::Running);
+        let alive =
+            |id| self.draft_table.processes.thread(id).filter(|it| it.life == Life::Running);
         let holder = alive(lock.process).or_else(|| alive(lock.opener));
         holder.filter(|it| it.process != unlocker.process)
     }
@@ -93,9 +94,9 @@ impl FileSystem {
             |held: &Lock| held.is_exclusive && !held.is_claim() && held.process == holder.process;
         let is_locked = |file| {
             file == locked
-                || self.desk.locks.get(file).is_some_and(|it| it.table.lock().any(is_own))
+                || self.draft_table.locks.get(file).is_some_and(|it| it.table.lock().any(is_own))
         };
-        let mut drafts = self.desk.drafts.lock().all();
+        let mut drafts = self.draft_table.drafts.lock().all();
         drafts.retain(|it| {
             it.has_changes_of(holder.process, locked_at) && !is_locked(it.file_number())
         });
@@ -123,19 +124,19 @@ impl FileSystem {
         let file = inode.file.map(|it| it.inode()).or(inode.bound.map(|it| it.file));
         let (Some(place), Some(file)) = (inode.place, file) else { return Ok(None) };
         let mut last = match inode.trail {
-            Some(trail) => self.desk.locate(&trail.place, trail.since, file).await?,
+            Some(trail) => self.draft_table.locate(&trail.place, trail.since, file).await?,
             None => None,
         };
         if last.is_none() {
-            last = self.desk.locate(&place, inode.stat.as_of, file).await?;
+            last = self.draft_table.locate(&place, inode.stat.as_of, file).await?;
         }
         if !last.as_ref().is_some_and(lives_elsewhere) {
             return Ok(last);
         }
         // No trail leads to a file's other names, but this mount may have seen one.
-        let names = self.desk.inodes.lock().names_of(file.number().0);
+        let names = self.draft_table.inodes.lock().names_of(file.number().0);
         for (place, since) in names {
-            let found = self.desk.locate(&place, since, file).await?;
+            let found = self.draft_table.locate(&place, since, file).await?;
             if let Some(found) = found.filter(|it| !lives_elsewhere(it)) {
                 return Ok(Some(found));
             }
@@ -247,7 +248,7 @@ impl FileSystem {
         // An append goes by the kernel's length, which only an answer to the kernel's own question can lower.
         for (shortened, _) in own.iter().zip(sizes).filter(|(it, size)| it.size() < *size) {
             let (processes, thread, ino) =
-                (self.desk.processes.clone(), wanted.thread, shortened.ino);
+                (self.draft_table.processes.clone(), wanted.thread, shortened.ino);
             if let Some(draft) = shortened.draft() {
                 let _showing = draft.showing.lock().await;
                 draft.refresh_lengths([(thread, ino)]).await;
@@ -268,7 +269,7 @@ impl FileSystem {
 
     /// Whether the mount cannot see the descriptor of `ino` that the thread is known to have.
     fn is_unseen(&self, thread: Pid, ino: Ino) -> bool {
-        self.desk.processes.descriptors_of(thread, ino).is_empty()
+        self.draft_table.processes.descriptors_of(thread, ino).is_empty()
     }
 
     /// Whether a grant of `lock` is to move another `open` of its file. Nothing if that cannot be told: the lock is then
@@ -277,7 +278,7 @@ impl FileSystem {
     /// The locking process's opens follow. `flock 9` also locks for the shell that has opened that descriptor, so the shell's
     /// readers of a saved version follow, and those that it has inherited. Neither does if somebody is in the middle of it.
     fn follows_lock(&self, open: &Open, lock: &Lock) -> Option<bool> {
-        let processes = &*self.desk.processes;
+        let processes = &*self.draft_table.processes;
         // Nobody is in the middle of a version that nobody has read.
         let if_unread = || self.inode(open.ino).is_ok_and(|it| !it.is_cached).then_some(true);
         if open.process == lock.process {
@@ -349,8 +350,9 @@ impl FileSystem {
         let Some(mut found) = newest.cloned() else { return Ok(false) };
         let grow = async |found: &Timed<Found>| match (&old.file, &found.value.entry) {
             (Some(own), Entry::File(file)) if own.version().id == file.version().id => {
-                let has_grown = self.grow(ino, Some(found.clone()), self.desk.changes.stamp());
-                // A veiled entry shows no tail to compare.
+                let has_grown =
+                    self.grow(ino, Some(found.clone()), self.draft_table.changes.stamp());
+                // A redacted entry shows no tail to compare.
                 Ok::<_, Error>(has_grown.await? || own.id != file.id)
             }
             _ => Ok(false),
@@ -391,7 +393,7 @@ impl FileSystem {
     }
 
     pub(super) fn drafts_of_file(&self, file: InodeNumber) -> Vec<Arc<Draft>> {
-        let mut drafts = self.desk.drafts.lock().all();
+        let mut drafts = self.draft_table.drafts.lock().all();
         drafts.retain(|draft| draft.file_number() == file);
         drafts
     }

@@ -81,7 +81,7 @@ impl FileSystem {
             self.note_visit(caller, &walked, (ino, dir), is_glimpse).await;
             return found;
         }
-        self.desk.inodes.lock().forget(ino, 1);
+        self.draft_table.inodes.lock().forget(ino, 1);
         self.scout.take(caller.thread);
         self.walks.refuse(caller.thread, place.name.clone());
         Err(Error::WALK_AGAIN)
@@ -131,7 +131,10 @@ impl FileSystem {
             Some(Ok(()))
         } else {
             let on_path = caller.client().with(Default::default()).after_hops(&walked.hops);
-            self.desk.unless_out_of_reach(dir, on_path.check_path(dir)).await.map(|it| it.map(drop))
+            self.draft_table
+                .unless_out_of_reach(dir, on_path.check_path(dir))
+                .await
+                .map(|it| it.map(drop))
         };
         match checked {
             Some(Ok(())) => steps.iter().for_each(|step| step.confirm()),
@@ -162,13 +165,13 @@ impl FileSystem {
         let above = above.filter_map(|it| Some((it.0, up_to(&visit.steps, it)?)));
         for (ino, steps) in above.chain([(end.0, &visit.steps[..])]) {
             let visits = self
-                .desk
+                .draft_table
                 .inodes
                 .lock()
                 .get(ino)
                 .map(|it| it.visits.get_or_insert_default().clone());
             if let Ok(visits) = visits {
-                visits.note(Visit { steps: steps.to_vec(), ..visit }, &*self.desk.processes);
+                visits.note(Visit { steps: steps.to_vec(), ..visit }, &*self.draft_table.processes);
             }
         }
     }
@@ -257,21 +260,23 @@ impl FileSystem {
     /// The path by which the caller has opened or entered a directory, if that has yet to be judged.
     async fn steps_to_held(&self, caller: &Caller, dir: (Ino, DirId)) -> Steps {
         let visits = |inode: &mut Inode| Some((inode.visits.clone()?, number_of(&inode.stat)));
-        let visits = self.desk.inodes.lock().get(dir.0).ok().and_then(visits);
+        let visits = self.draft_table.inodes.lock().get(dir.0).ok().and_then(visits);
         if visits.is_none() && self.openings.is_empty() {
             return Steps::new();
         }
         let process = self.process_of(caller.thread);
         match (self.openings.steps_to(process, dir), visits) {
             (Some(opened), _) => opened,
-            (None, Some((it, number))) => it.steps_of(process, number, &self.desk.processes).await,
+            (None, Some((it, number))) => {
+                it.steps_of(process, number, &self.draft_table.processes).await
+            }
             (None, None) => Steps::new(),
         }
     }
 
     /// All callers that the mount cannot see count as one process.
     pub(super) fn process_of(&self, thread: Pid) -> Pid {
-        self.desk.processes.thread(thread).map_or(0, |it| it.process)
+        self.draft_table.processes.thread(thread).map_or(0, |it| it.process)
     }
 }
 

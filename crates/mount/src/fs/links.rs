@@ -35,11 +35,11 @@ impl Linking<'_> {
         }
         let from = name_of(&fs.inode(ino)?).ok_or(FsError::NotFound)?;
         fs.mappings().collect_pages_at(&from, caller.thread).await;
-        fs.desk.require_none_failed(&from, caller.thread).await?;
+        fs.draft_table.require_none_failed(&from, caller.thread).await?;
         let _naming = fs.naming.change(vec![&from, &to]).await;
-        let mut drafts = fs.desk.drafts.lock().at(&from);
+        let mut drafts = fs.draft_table.drafts.lock().at(&from);
         let mut drafts = Draft::freeze(&mut drafts).await;
-        if !fs.desk.failed_at(&from, caller.thread).is_empty() {
+        if !fs.draft_table.failed_at(&from, caller.thread).is_empty() {
             return Err(Error::WALK_AGAIN);
         }
         drafts.retain(|it| it.is_at(&from));
@@ -52,9 +52,9 @@ impl Linking<'_> {
                 false => it.save_if_pending().await?,
             }
         }
-        fs.desk.require_not_outdated(&from).await?;
-        fs.desk.prefixes.require_whole(&from).await?;
-        fs.desk.endings.finish(&from).await;
+        fs.draft_table.require_not_outdated(&from).await?;
+        fs.draft_table.prefixes.require_whole(&from).await?;
+        fs.draft_table.endings.finish(&from).await;
         let linker = caller.on_path().with_own_stream(drafts.iter().find_map(|it| it.own_stream()));
         let own = fs.inode(ino)?.attributes(ino).stat;
         // A call that names the file is for whatever has that name. The kernel would look only once more, and could be
@@ -72,9 +72,9 @@ impl Linking<'_> {
             Err(error) if error.is(FsError::NotFound) => return Err(Error::WALK_AGAIN),
             linked => linked?,
         };
-        fs.desk.changes.note(&from);
+        fs.draft_table.changes.note(&from);
         let number = taken.into_inner();
-        fs.desk.inodes.lock().get(ino)?.stat.is_linked |= number == own.inode();
+        fs.draft_table.inodes.lock().get(ino)?.stat.is_linked |= number == own.inode();
         drafts.iter_mut().for_each(|it| it.note_link(number, &to, time));
         fs.find_made(caller, to, Timed { time, value: () }).await
     }
@@ -82,7 +82,8 @@ impl Linking<'_> {
     /// Whether the rename at `time` has left the name `from`, as one between two names of a file does. If drafts depend
     /// on that, it does not go by the lookups before the rename, which may not have shown a link.
     pub(super) async fn has_stayed(self, from: &Place, time: Time, has_drafts: bool) -> bool {
-        let is_linked = self.0.desk.inodes.lock().at(from).is_some_and(|it| it.stat.is_linked);
+        let is_linked =
+            self.0.draft_table.inodes.lock().at(from).is_some_and(|it| it.stat.is_linked);
         (is_linked || has_drafts) && self.0.client.at(time).lookup(from).await.is_ok()
     }
 
@@ -99,7 +100,7 @@ impl Linking<'_> {
         };
         // If it has lost this name, it had another then.
         let (links, ctime) = counted.unwrap_or((1, Date::default()));
-        self.0.desk.inodes.lock().get(found.ino)?.links = Some((links, ctime));
+        self.0.draft_table.inodes.lock().get(found.ino)?.links = Some((links, ctime));
         found.stat.ctime = found.stat.ctime.max(ctime);
         Ok(Attributes { links: Some(links), ..found })
     }

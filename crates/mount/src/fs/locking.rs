@@ -101,7 +101,7 @@ impl FileSystem {
         }
         let is_one_try =
             !is_flock && interrupted.is_none() && (wanted.first, wanted.last) == (0, END);
-        let glance = self.desk.locks.glances.take(caller.thread).filter(|_| is_one_try);
+        let glance = self.draft_table.locks.glances.take(caller.thread).filter(|_| is_one_try);
         let give_up_at = Instant::now() + if is_flock { FLOCK_GRACE } else { RECORD_GRACE };
         let mut pause = FIRST_PAUSE;
         loop {
@@ -127,7 +127,7 @@ impl FileSystem {
             if interrupted.is_some() && !is_flock && !wanted.is_exclusive {
                 self.mappings().before_waiting(caller, &open, file).await?;
             }
-            if self.desk.outages.is_cut_off() {
+            if self.draft_table.outages.is_cut_off() {
                 return Err(Error(libc::ENOTCONN));
             }
             let never = Notify::new();
@@ -191,9 +191,9 @@ impl FileSystem {
         }
         if let Ok(Attempt::Granted) = prepared {
             locks.table.lock().insert(Lock { since: Instant::now(), ..wanted });
-            self.desk.locks.note_grant();
+            self.draft_table.locks.note_grant();
         }
-        locks.narrow(&self.desk.stats).await;
+        locks.narrow(&self.draft_table.stats).await;
         prepared
     }
 
@@ -242,7 +242,7 @@ impl FileSystem {
         if !(own.iter().any(|held| held.is_exclusive) && locks.has_kept_exclusive()) {
             for held in own.iter().filter(|held| held.is_outdated) {
                 // Otherwise the lock has protected its bytes, and others have been changed.
-                let is_in_doubt = held.is_exposed || self.desk.locks.are_local;
+                let is_in_doubt = held.is_exposed || self.draft_table.locks.are_local;
                 if wanted.is_exclusive && (is_in_doubt || held.is_replaced_by(wanted)) {
                     return Ok(Attempt::Outdated);
                 }
@@ -379,12 +379,13 @@ impl FileSystem {
         (handle, open): (Handle, &Open),
         owner: u64,
     ) {
-        let read = || Some(self.desk.inodes.lock().get(open.ino).ok()?.file.as_ref()?.version());
-        self.desk.locks.glances.set(thread, open.reading().and_then(|_| read()));
+        let read =
+            || Some(self.draft_table.inodes.lock().get(open.ino).ok()?.file.as_ref()?.version());
+        self.draft_table.locks.glances.set(thread, open.reading().and_then(|_| read()));
         let Some(locks) = self.locks_if_any(open) else { return };
         let is_held_here = |held: &Lock| held.is_exclusive && held.handle == handle;
         let held_here: Vec<_> = locks.table.lock().all().filter(is_held_here).collect();
-        let closer = held_here.first().and_then(|_| self.desk.processes.thread(thread));
+        let closer = held_here.first().and_then(|_| self.draft_table.processes.thread(thread));
         if let Some(closer) = &closer {
             locks.table.lock().note_close_by(closer.process, handle, Owner::Record(owner));
         }
@@ -393,7 +394,8 @@ impl FileSystem {
             Owner::Mapping(_) | Owner::WalIndex(_) => false,
             // One that has outlived the process that took it, or its close, belongs to the open file.
             Owner::Record(other) => {
-                let is_left = held.outlives_close || self.desk.processes.has_ended(held.process);
+                let is_left =
+                    held.outlives_close || self.draft_table.processes.has_ended(held.process);
                 other != owner && (held.process == process || is_left)
             }
         };
@@ -426,7 +428,7 @@ impl FileSystem {
                 .give_up(0, open, |held| held.handle == handle && !held.is_claim(), (0, END))
                 .await;
             let _turn = locks.turn.lock().await;
-            locks.narrow(&self.desk.stats).await;
+            locks.narrow(&self.draft_table.stats).await;
             locks.until_returned().await;
         }
         let _ = self.give_up(0, open, |held| held.handle == handle, (0, END)).await;
@@ -458,7 +460,7 @@ impl FileSystem {
         };
         let turn = locks.turn.lock().await;
         locks.table.lock().remove(is_chosen, range);
-        locks.narrow(&self.desk.stats).await;
+        locks.narrow(&self.draft_table.stats).await;
         locks.released.notify_waiters();
         drop((turn, handover));
         locks.until_returned().await;
@@ -466,7 +468,10 @@ impl FileSystem {
     }
 
     fn locks_if_any(&self, open: &Open) -> Option<Arc<FileLocks>> {
-        open.locks.get().map(|it| it.1.clone()).or_else(|| self.desk.locks.get(open.file_number()))
+        open.locks
+            .get()
+            .map(|it| it.1.clone())
+            .or_else(|| self.draft_table.locks.get(open.file_number()))
     }
 
     /// The file as other mounts know it, unless they have no part in its locks, and the locks on it here.
@@ -492,8 +497,8 @@ impl FileSystem {
     ) -> Result<(Option<Inode>, &'a FileLocks)> {
         if open.locks.get().is_none() {
             let file = identify.await?;
-            let locks: Arc<_> = self.desk.locks.get_or_make(open.file_number());
-            open.locks.get_or_init(|| (file.filter(|_| !self.desk.locks.are_local), locks));
+            let locks: Arc<_> = self.draft_table.locks.get_or_make(open.file_number());
+            open.locks.get_or_init(|| (file.filter(|_| !self.draft_table.locks.are_local), locks));
         }
         let (file, locks) = open.locks.get().expect("it has just been set");
         Ok((*file, locks))

@@ -34,7 +34,7 @@ const CLAIM_GRACE: Duration = Duration::from_secs(1);
 const CLAIM_POLL: Duration = Duration::from_millis(50);
 
 /// How long an open waits to hear whether another mount has the claim. A guess: the first fault asks again.
-const OPEN_PATIENCE: Duration = Duration::from_secs(2);
+const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The byte of its WAL index that SQLite locks before it maps that, and holds for as long as it uses it.
 const SQLITE_WAL_INDEX_BYTE: u64 = 128;
@@ -83,7 +83,7 @@ impl Mappings<'_> {
         number: InodeNumber,
         file: Option<Inode>,
     ) -> Result<()> {
-        let locks = &self.fs.desk.locks;
+        let locks = &self.fs.draft_table.locks;
         let is_kin = |it: Lock| {
             self.fs
                 .inode(it.ino)
@@ -97,7 +97,7 @@ impl Mappings<'_> {
             let is_claimed = match (here, file.filter(|_| !locks.are_local)) {
                 (Some(claim), _) => !is_kin(claim),
                 (None, Some(file)) => {
-                    timeout(OPEN_PATIENCE, is_claimed(caller.client(), file)).await == Ok(true)
+                    timeout(OPEN_TIMEOUT, is_claimed(caller.client(), file)).await == Ok(true)
                 }
                 (None, None) => false,
             };
@@ -158,7 +158,7 @@ impl Mappings<'_> {
         };
         // Nobody else can come to such a file, and a lock that holds only here would first save it.
         let is_private =
-            draft.place().is_none() || (self.fs.desk.locks.are_local && !draft.is_listed());
+            draft.place().is_none() || (self.fs.draft_table.locks.are_local && !draft.is_listed());
         // A file that is locked and mapped is likely to be shared memory. SQLite maps a database only to read.
         let is_locked = open.has_taken_record_locks() && !open.may_be_database;
         if (is_private && draft.is_mapped())
@@ -168,7 +168,12 @@ impl Mappings<'_> {
         }
         // The opener has asked for no newer version than the one that it has read.
         let stays = draft.was_read_through(handle)
-            && self.fs.desk.processes.thread(thread).is_some_and(|it| it.process != open.process);
+            && self
+                .fs
+                .draft_table
+                .processes
+                .thread(thread)
+                .is_some_and(|it| it.process != open.process);
         let began = Instant::now();
         while let Some(place) = draft.place().filter(|_| !is_private) {
             // Its pages could never be saved, and few programs would hear of that.
@@ -190,7 +195,7 @@ impl Mappings<'_> {
             match claimed {
                 Err(Error::LOCKED) if began.elapsed() < grace => sleep(CLAIM_POLL).await,
                 Err(error) if error == Error::LOCKED || is_locked || is_linked => {
-                    let path = self.fs.desk.inodes.lock().path(&place);
+                    let path = self.fs.draft_table.inodes.lock().path(&place);
                     tracing::warn!(path, thread, %error, "refused a mapping that could not claim its file");
                     return Err(Error::MAPPED);
                 }
@@ -264,10 +269,10 @@ impl Mappings<'_> {
             if stays { Ok(()) } else { self.catch_up((open, draft), &claim, locks).await };
         if caught_up.is_ok() {
             locks.table.lock().insert(claim);
-            self.fs.desk.locks.note_grant();
+            self.fs.draft_table.locks.note_grant();
             draft.note_mapped(claim.handle);
         }
-        locks.narrow(&self.fs.desk.stats).await;
+        locks.narrow(&self.fs.draft_table.stats).await;
         caught_up.map_err(|_| Error(libc::ENOLCK))
     }
 
@@ -322,12 +327,12 @@ impl Mappings<'_> {
     /// Has the kernel write back the changed pages of the chosen drafts, which it does for no rename, no unlock and no shutdown.
     /// SQLite's WAL index need never be saved.
     pub async fn collect_pages(self, is_chosen: impl Fn(&Draft) -> bool) {
-        let drafts = self.fs.desk.mapped_drafts();
+        let drafts = self.fs.draft_table.mapped_drafts();
         for draft in drafts.into_iter().filter(|it| is_chosen(it)) {
             let is_index = |it: &Lock| matches!(it.owner, Owner::WalIndex(_));
             if !self
                 .fs
-                .desk
+                .draft_table
                 .locks
                 .get(draft.file_number())
                 .is_some_and(|it| it.table.lock().any(is_index))
@@ -354,7 +359,7 @@ impl Mappings<'_> {
     /// Keeps a call that others can see behind the saves of its user's mappings that have ended. It may tell them that such a
     /// file is ready, as the rename of its directory does, or a marker file.
     pub async fn before_publishing(self, caller: &Caller, dispatchers: &Dispatchers) {
-        let mut drafts = self.fs.desk.mapped_drafts();
+        let mut drafts = self.fs.draft_table.mapped_drafts();
         // `munmap` and exit wait until the pages are written back, so a mapping with anything to save has changed its draft.
         drafts.retain(|it| it.may_hold_up(caller.uid()) && it.is_dirty());
         let paged = drafts.iter().map(async |it| drop(it.paging.write().await));
@@ -362,7 +367,7 @@ impl Mappings<'_> {
         if !drafts.is_empty() {
             dispatchers.until_dispatched().await;
         }
-        self.fs.desk.until_unmapped(caller.uid()).await;
+        self.fs.draft_table.until_unmapped(caller.uid()).await;
     }
 
     /// The same for a close, unless that can neither save nor unlock.
@@ -381,7 +386,7 @@ impl Mappings<'_> {
         thread: Pid,
         dispatchers: &Dispatchers,
     ) {
-        let drafts = self.fs.desk.drafts.lock().at(place);
+        let drafts = self.fs.draft_table.drafts.lock().at(place);
         for draft in drafts {
             if draft.may_have_changed_pages() && !draft.is_kin(thread) {
                 drop(timeout(CLAIM_GRACE, draft.paging.write()).await);

@@ -60,7 +60,7 @@ impl FileSystem {
         let has_caught_up = self.walks.goes_on_caught_up(caller.thread, parent)
             || (!is_second_walk
                 && matches!(
-                    self.desk.unless_out_of_reach(place.dir, self.client.catch_up()).await,
+                    self.draft_table.unless_out_of_reach(place.dir, self.client.catch_up()).await,
                     Some(Ok(()))
                 ));
         let found = self.find(caller, None, parent, place.clone()).await;
@@ -107,10 +107,13 @@ impl FileSystem {
             return found;
         }
         let caught_up = match goes_on_in_outage(call.action, &found) {
-            true => match self.desk.unless_out_of_reach(place.dir, self.client.catch_up()).await {
-                Some(Ok(())) => Ok(()),
-                _ => return found,
-            },
+            true => {
+                match self.draft_table.unless_out_of_reach(place.dir, self.client.catch_up()).await
+                {
+                    Some(Ok(())) => Ok(()),
+                    _ => return found,
+                }
+            }
             false => self.client.catch_up().await,
         };
         // That yes is right whatever the name holds by now. Another kind of entry would make it a no.
@@ -121,7 +124,7 @@ impl FileSystem {
             return found;
         }
         if let Ok(found) = found {
-            self.desk.inodes.lock().forget(found.ino, 1);
+            self.draft_table.inodes.lock().forget(found.ino, 1);
         }
         self.scout.take(caller.thread);
         caught_up?;
@@ -196,7 +199,7 @@ impl FileSystem {
             _ if before.as_os_str().is_empty() && dir != DirId::ROOT => true,
             _ if before == self.directory => dir == DirId::ROOT,
             _ => self.inode(ino).is_ok_and(|it| {
-                self.desk.processes.finds(caller.thread, before, [ino, number_of(&it.stat)])
+                self.draft_table.processes.finds(caller.thread, before, [ino, number_of(&it.stat)])
             }),
         })
     }

@@ -22,7 +22,7 @@ use super::{FileSystem, OpenFile};
 use crate::caller::Caller;
 use crate::changes::Stamp;
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, Inode, Place, Trail, is_veiled, number_of, stat_of_found};
+use crate::inodes::{Ino, Inode, Place, Trail, is_redacted, number_of, stat_of_found};
 use crate::procfs::Pid;
 use crate::reading::Reading;
 
@@ -50,7 +50,7 @@ impl FileSystem {
         let place = inode.place.as_ref().ok_or(Error::WALK_AGAIN)?;
         let walk_again = || {
             // The cache must not give the same answer again.
-            self.cache.iter().for_each(|_| self.desk.changes.note(place));
+            self.cache.iter().for_each(|_| self.draft_table.changes.note(place));
             Error::WALK_AGAIN
         };
         let found = match caller.client().lookup(place).await {
@@ -61,10 +61,10 @@ impl FileSystem {
         let stat = stat_of_found(&found);
         match found.value.entry {
             Entry::File(file) if inode.is(&stat, Some(&file)) => {
-                let mut inodes = self.desk.inodes.lock();
+                let mut inodes = self.draft_table.inodes.lock();
                 let inode = inodes.get(ino)?;
                 // A lookup that a cached listing answers brings no entry for its own user.
-                let is_for_all = self.cache.is_none() || !is_veiled(&file);
+                let is_for_all = self.cache.is_none() || !is_redacted(&file);
                 if !is_for_all && inode.file.is_none() {
                     inode.stat.access = file.access;
                 }
@@ -75,7 +75,7 @@ impl FileSystem {
     }
 
     pub(super) async fn open_saved(&self, caller: &Caller, ino: Ino) -> Result<Box<Reading>> {
-        let using = self.desk.inodes.lock().begin_reading(ino)?;
+        let using = self.draft_table.inodes.lock().begin_reading(ino)?;
         let (file, inode) = (self.saved_file(caller, ino).await?, self.inode(ino)?);
         let reader = caller.client().open_found(as_found(&inode.stat, &file)).await;
         let reading = async {
@@ -96,7 +96,7 @@ impl FileSystem {
         reading: &mut Reading,
     ) -> Result<bool> {
         {
-            let mut inodes = self.desk.inodes.lock();
+            let mut inodes = self.draft_table.inodes.lock();
             let Inode { tenant, stat, place, .. } = inodes.get(ino)?;
             let is_database = tenant.is_some()
                 || reading.has_database_header()
@@ -106,8 +106,10 @@ impl FileSystem {
                 return Ok(true);
             }
         }
-        let Some(thread) = self.desk.processes.thread(caller.thread) else { return Ok(true) };
-        let mut inodes = self.desk.inodes.lock();
+        let Some(thread) = self.draft_table.processes.thread(caller.thread) else {
+            return Ok(true);
+        };
+        let mut inodes = self.draft_table.inodes.lock();
         let tenant = inodes.get(ino)?.tenant.get_or_insert_default();
         let process = tenant.upgrade().unwrap_or_else(|| Arc::new(thread.process));
         *tenant = Arc::downgrade(&process);
@@ -123,7 +125,7 @@ impl FileSystem {
         len: u32,
     ) -> Result<Bytes> {
         {
-            let mut inodes = self.desk.inodes.lock();
+            let mut inodes = self.draft_table.inodes.lock();
             let Inode { is_cached, idle_looks, file, stat, .. } = inodes.get(ino)?;
             if file.as_ref().is_some_and(|file| Id::File(file.id) != reading.id()) {
                 // It was opened just as a grant moved the inode.
@@ -134,19 +136,19 @@ impl FileSystem {
                 reading.grow(&as_found(stat, file));
             }
         }
-        self.desk.outages.ride_out(thread, || reading.read(offset, len)).await
+        self.draft_table.outages.ride_out(thread, || reading.read(offset, len)).await
     }
 
     /// A read takes the length for the end of the file, so it waits for the true one as it does for bytes.
     pub(super) async fn follow_for_read(&self, thread: Pid, ino: Ino) -> Result<()> {
-        self.desk.outages.ride_out(thread, || self.follow(ino, true)).await?;
-        self.desk.inodes.lock().get(ino)?.idle_looks = 0;
+        self.draft_table.outages.ride_out(thread, || self.follow(ino, true)).await?;
+        self.draft_table.inodes.lock().get(ino)?.idle_looks = 0;
         Ok(())
     }
 
     /// An open file must answer `fstat` in an outage too.
     pub(super) async fn follow_for_stat(&self, thread: Pid, ino: Ino) -> Result<()> {
-        let idle_looks = || Ok::<_, Error>(self.desk.inodes.lock().get(ino)?.idle_looks);
+        let idle_looks = || Ok::<_, Error>(self.draft_table.inodes.lock().get(ino)?.idle_looks);
         let look = async {
             let before = idle_looks()?;
             self.follow(ino, true).await?;
@@ -162,7 +164,8 @@ impl FileSystem {
 
     /// Whether the thread's last open of the file led to another inode, which it may have taken for this one by its number.
     pub(super) fn has_opened_other_version(&self, thread: Pid, ino: Ino) -> bool {
-        let number = self.desk.inodes.lock().get(ino).map(|it| number_of(&it.attributes(ino).stat));
+        let number =
+            self.draft_table.inodes.lock().get(ino).map(|it| number_of(&it.attributes(ino).stat));
         number.is_ok_and(|it| self.last_opened.get(&(thread, it)).is_some_and(|found| found != ino))
     }
 
@@ -172,7 +175,7 @@ impl FileSystem {
         let inode = self.inode(ino)?;
         if inode.draft.as_ref().is_some_and(|it| it.is_rewritten_for(ino))
             && inode.found_at.elapsed() >= TRUST_LENGTH_FOR
-            && let Ok(view) = self.desk.inodes.lock().get(ino)
+            && let Ok(view) = self.draft_table.inodes.lock().get(ino)
         {
             (view.idle_looks, view.found_at) = (view.idle_looks.saturating_add(1), Instant::now());
         }
@@ -182,17 +185,17 @@ impl FileSystem {
         let is_due = inode.found_at.elapsed() >= TRUST_LENGTH_FOR
             || [place, &trail.place]
                 .iter()
-                .any(|it| self.desk.changes.may_include(it, inode.stamp));
+                .any(|it| self.draft_table.changes.may_include(it, inode.stamp));
         let is_file = inode.stat.kind == Kind::File && inode.draft.is_none();
         if !is_file || !is_due || (trail.has_ended && !inode.has_name) {
             return Ok(());
         }
-        let stamp = self.desk.changes.stamp();
+        let stamp = self.draft_table.changes.stamp();
         let take_in = async |found: Option<Timed<Found>>| {
             let is_longer = |it: Stat| it.id == Id::File(own.id) && it.size > inode.stat.size;
             let has_grown = found.as_ref().map(stat_of_found).is_some_and(is_longer);
             // No reply will give the kernel the new length, so it must be told as if it had pages.
-            self.desk.inodes.lock().get(ino)?.is_cached |= has_grown && !has_asked;
+            self.draft_table.inodes.lock().get(ino)?.is_cached |= has_grown && !has_asked;
             if has_asked || has_grown {
                 self.grow(ino, found, stamp).await.map(drop)
             } else {
@@ -213,7 +216,7 @@ impl FileSystem {
             }
         }
         // A lock's grant may have moved the inode to another version meanwhile.
-        if let Ok(now) = self.desk.inodes.lock().get(ino)
+        if let Ok(now) = self.draft_table.inodes.lock().get(ino)
             && now.file.as_ref().is_some_and(|it| it.id == own.id)
         {
             now.trail = Some(trail.into());
@@ -242,11 +245,12 @@ impl FileSystem {
     /// another, where the file can grow again. False if none is known.
     async fn follow_link(&self, ino: Ino, own: &File, trail: &Trail) -> Result<bool> {
         let name = (trail.place.dir, &trail.place.name);
-        let located = self.client.locate_with_heirs(name, Time::ZERO, own.inode(), Some(own.id));
-        let Some((last, heirs)) = if_there(located.await)? else { return Ok(false) };
-        for heir in heirs.into_iter().rev().filter(|it| it.inode == own.inode()) {
-            let place = Place { dir: heir.dir, name: heir.name };
-            let found = match self.client.at(heir.time).lookup(&place).await {
+        let located =
+            self.client.locate_with_successors(name, Time::ZERO, own.inode(), Some(own.id));
+        let Some((last, successors)) = if_there(located.await)? else { return Ok(false) };
+        for successor in successors.into_iter().rev().filter(|it| it.inode == own.inode()) {
+            let place = Place { dir: successor.dir, name: successor.name };
+            let found = match self.client.at(successor.time).lookup(&place).await {
                 Err(error) if error.is(FsError::Pruned) => None,
                 found => if_there(found)?,
             };
@@ -258,8 +262,8 @@ impl FileSystem {
                     })
                     .await?
             {
-                let trail = Trail { place, since: heir.time, has_ended: false };
-                self.desk.inodes.lock().get(ino)?.trail = Some(trail.into());
+                let trail = Trail { place, since: successor.time, has_ended: false };
+                self.draft_table.inodes.lock().get(ino)?.trail = Some(trail.into());
                 return Ok(true);
             }
         }
@@ -275,7 +279,7 @@ impl FileSystem {
     ) -> Result<()> {
         let _alone = self.lock_length(ino).await?;
         {
-            let mut inodes = self.desk.inodes.lock();
+            let mut inodes = self.draft_table.inodes.lock();
             let (inode, (stat, file)) = (inodes.get(ino)?, unpack(found.clone()));
             (inode.stat, inode.file, inode.is_cached) = (stat, file.map(Arc::new), false);
             (inode.trail, inode.idle_looks) = (None, 0);
@@ -308,13 +312,13 @@ impl FileSystem {
         let alone = self.lock_length(ino).await?;
         let found = self.unless_forked(ino, found).await?;
         let (old_size, grown, is_cached) = {
-            let mut inodes = self.desk.inodes.lock();
+            let mut inodes = self.draft_table.inodes.lock();
             let inode = inodes.get(ino)?;
             (inode.stat.size, found.and_then(|it| inode.take_longer(it)), inode.is_cached)
         };
-        let desk = self.desk.clone();
+        let draft_table = self.draft_table.clone();
         let show = move || {
-            let mut inodes = desk.inodes.lock();
+            let mut inodes = draft_table.inodes.lock();
             let inode = inodes.get(ino)?;
             inode.stat = grown.filter(|it| it.as_of >= inode.stat.as_of).unwrap_or(inode.stat);
             Ok::<_, Error>(())
@@ -335,7 +339,7 @@ impl FileSystem {
             }
             _ => show()?,
         }
-        let mut inodes = self.desk.inodes.lock();
+        let mut inodes = self.draft_table.inodes.lock();
         let inode = inodes.get(ino)?;
         (inode.found_at, inode.stamp) = (Instant::now(), stamp);
         Ok(grown.is_some())
@@ -358,7 +362,8 @@ impl FileSystem {
     }
 
     pub(super) async fn lock_length(&self, ino: Ino) -> Result<OwnedMutexGuard<()>> {
-        let growing = self.desk.inodes.lock().get(ino)?.growing.get_or_insert_default().clone();
+        let growing =
+            self.draft_table.inodes.lock().get(ino)?.growing.get_or_insert_default().clone();
         Ok(growing.lock_owned().await)
     }
 

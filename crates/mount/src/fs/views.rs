@@ -32,8 +32,8 @@ impl FileSystem {
         flags: i32,
     ) -> Attributes {
         match needs_view(caller, draft, flags).await {
-            true => self.desk.inodes.lock().view(draft),
-            false => self.desk.inodes.lock().found_draft(draft),
+            true => self.draft_table.inodes.lock().view(draft),
+            false => self.draft_table.inodes.lock().found_draft(draft),
         }
     }
 
@@ -76,7 +76,8 @@ impl FileSystem {
     /// Comes before each reply that gives the kernel these attributes. If they are a draft's that has grown, its last page
     /// may be cached with zeros beyond the old end, and another reader could get those before the kernel has dropped it.
     pub(super) async fn drop_old_end(&self, shown: Attributes) {
-        let draft = self.desk.inodes.lock().get(shown.ino).ok().and_then(|it| it.draft.clone());
+        let draft =
+            self.draft_table.inodes.lock().get(shown.ino).ok().and_then(|it| it.draft.clone());
         let Some(draft) = draft.filter(|it| it.is_cached() && !it.is_mapped()) else { return };
         let drop_it = async {
             let _alone = self.lock_length(draft.ino).await?;
@@ -91,7 +92,8 @@ impl FileSystem {
     /// Keeps the kernel from taking a draft's length out of the reply that is under way, if readers on its own inode have a
     /// longer version. `sendfile` would end there in silence. The caller is still shown the reply.
     pub(super) async fn keep_longer_end(&self, shown: Attributes) {
-        let draft = self.desk.inodes.lock().get(shown.ino).ok().and_then(|it| it.draft.clone());
+        let draft =
+            self.draft_table.inodes.lock().get(shown.ino).ok().and_then(|it| it.draft.clone());
         if draft.is_some_and(|it| it.longest_left_behind() > Some(shown.stat.size)) {
             // As an offset this is -1, which drops no page.
             _ = self.drop_pages(shown.ino, u64::MAX).await;
@@ -107,7 +109,7 @@ impl FileSystem {
         shown: Attributes,
         handle: Option<Handle>,
     ) -> Result<()> {
-        let draft = self.desk.inodes.lock().get(shown.ino)?.draft.clone();
+        let draft = self.draft_table.inodes.lock().get(shown.ino)?.draft.clone();
         let Some(draft) = draft.filter(|it| it.ino == shown.ino) else { return Ok(()) };
         let Some(kept) = draft.longest_left_behind() else { return Ok(()) };
         let is_refused = match handle {

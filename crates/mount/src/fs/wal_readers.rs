@@ -28,7 +28,7 @@ impl FileSystem {
         flags: i32,
     ) -> Result<()> {
         let Some(name) = database_of(index).filter(|_| are_sqlites(flags)) else { return Ok(()) };
-        let process = self.desk.processes.thread(caller.thread).map(|it| it.process);
+        let process = self.draft_table.processes.thread(caller.thread).map(|it| it.process);
         let is_database = |it: &Arc<Open>| {
             let is_there = |at: Place| at.dir == index.dir && at.name.as_bytes() == name;
             it.may_be_database

@@ -61,7 +61,7 @@ impl FileSystem {
         }
         changed?;
         self.drafts_of(ino)?.iter().for_each(|draft| draft.show_xattr(&change));
-        if let Some(file) = &mut self.desk.inodes.lock().get(ino)?.file {
+        if let Some(file) = &mut self.draft_table.inodes.lock().get(ino)?.file {
             // The cluster has checked it, against attributes that may be newer than these.
             let _ =
                 Arc::make_mut(file).xattrs.apply_to_file(&XattrChange { expect: None, ..change });

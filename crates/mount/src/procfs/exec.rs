@@ -18,7 +18,7 @@ use super::{Mode, Numbers, Pid, Processes};
 const SUSPECT_AFTER: Duration = Duration::from_millis(20);
 
 /// After this long, a read of `fdinfo` is taken to be held up on purpose. A guess.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Nothing if the look at `id` is held up by its `exec`.
 pub fn unless_in_exec<T: Send + 'static>(
@@ -71,7 +71,7 @@ impl FdInfo {
         if self.obstructive_users.lock().contains(&user) {
             return None;
         }
-        let answer = start(look)?.recv_timeout(PATIENCE);
+        let answer = start(look)?.recv_timeout(TIMEOUT);
         if answer.is_err() {
             self.obstructive_users.lock().insert(user);
         }

@@ -13,7 +13,7 @@ use super::{Pid, Processes};
 
 /// How many such threads there may be, and how long one is waited for. Guesses.
 static READERS: Semaphore = Semaphore::const_new(256);
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Far more than any real process has.
 const MAX_ANCESTORS: usize = 256;
@@ -71,7 +71,7 @@ pub async fn lineage(processes: Arc<dyn Processes>, process: Pid, since: Tick) -
         std::thread::Builder::new().spawn(move || drop((tell.send(read()), turn))).ok()?;
         told.await.ok()
     };
-    tokio::time::timeout(PATIENCE, ask).await.ok().flatten().unwrap_or_default()
+    tokio::time::timeout(TIMEOUT, ask).await.ok().flatten().unwrap_or_default()
 }
 
 /// [`Processes::forebear`], for the mount on `device`.

@@ -11,7 +11,7 @@ use super::{Numbers, Pid};
 
 /// How many such threads there may be, and how long one is waited for. Guesses.
 static READERS: ReaderPool = ReaderPool::new(256);
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// [`Processes::maps_to_write`](super::Processes::maps_to_write), for the mount on `device`.
 pub(super) async fn can_write(thread: Pid, device: &str, file: Numbers) -> Option<bool> {
@@ -21,7 +21,7 @@ pub(super) async fn can_write(thread: Pid, device: &str, file: Numbers) -> Optio
         let maps = read_text(&format!("/proc/{thread}/maps")).ok()?;
         Some(maps.lines().any(|line| writes_to(line, &device, file)))
     };
-    READERS.read(PATIENCE, look).await
+    READERS.read(TIMEOUT, look).await
 }
 
 fn writes_to(line: &str, device: &str, file: Numbers) -> bool {

@@ -19,10 +19,10 @@ impl ReaderPool {
         ReaderPool { turns: Semaphore::const_new(max_threads), idle: Mutex::new(Vec::new()) }
     }
 
-    /// Nothing if no thread is to be had, or if `read` takes longer than `patience`.
+    /// Nothing if no thread is to be had, or if `read` takes longer than `time_limit`.
     pub async fn read<T: Send + 'static>(
         &'static self,
-        patience: Duration,
+        time_limit: Duration,
         read: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
         let (turn, (tell, told)) = (self.turns.try_acquire().ok()?, oneshot::channel());
@@ -37,7 +37,7 @@ impl ReaderPool {
             let _ = tell.send(found);
         };
         thread.send(Box::new(job)).ok()?;
-        tokio::time::timeout(patience, told).await.ok()?.ok()?
+        tokio::time::timeout(time_limit, told).await.ok()?.ok()?
     }
 }
 

@@ -29,7 +29,7 @@ const MAX_SLEEP_PAUSES: usize = 5000;
 
 /// How many threads may read lists of buffers, and how long one is waited for. Guesses.
 static MEMORY_READERS: ReaderPool = ReaderPool::new(256);
-const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The threads that read the paths which [`Window::read_call`] has not.
 static PATH_READERS: ReaderPool = ReaderPool::new(256);
@@ -190,13 +190,13 @@ impl Window {
         self.0.call.get_or_init(|| call).clone()
     }
 
-    /// Nothing if the mount may not trace the thread, if that is not asleep yet, or if its memory takes longer than `patience`.
-    pub async fn call_within(&self, patience: Duration) -> Option<Arc<SystemCall>> {
+    /// Nothing if the mount may not trace the thread, if that is not asleep yet, or if its memory takes longer than `timeout`.
+    pub async fn call_within(&self, timeout: Duration) -> Option<Arc<SystemCall>> {
         if let Some(call) = self.0.call.get() {
             return call.clone();
         }
         let window = self.registers().map(|_| self.clone())?;
-        Box::pin(PATH_READERS.read(patience, move || window.read_call())).await
+        Box::pin(PATH_READERS.read(timeout, move || window.read_call())).await
     }
 
     /// Whether the thread may be in a call which writes by a path. This reads none of its memory.
@@ -239,7 +239,7 @@ impl Window {
             libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
                 let thread = self.0.thread;
                 let read = move || total_len(thread, base, count);
-                Some((MEMORY_READERS.read(MEMORY_PATIENCE, read).await?, count == 1))
+                Some((MEMORY_READERS.read(MEMORY_TIMEOUT, read).await?, count == 1))
             }
             _ => None,
         }

@@ -22,7 +22,7 @@ use super::inodes::SNAPSHOTS;
 use super::tree::{Checker, Row, Tree};
 use crate::attributes::file_type;
 use crate::caller::Caller;
-use crate::draft::Desk;
+use crate::draft::DraftTable;
 use crate::error::Error;
 use crate::fs::permissions_for;
 use crate::fuse::{MAX_BACKGROUND_REQUESTS, MAX_REQUEST_BYTES};
@@ -37,17 +37,18 @@ pub struct Fuse {
     pub tree: Arc<Tree>,
     pub runtime: Runtime,
     /// That of the mount of the whole tree, if this serves its `/.snapshots`.
-    pub desk: Option<Arc<Desk>>,
+    pub draft_table: Option<Arc<DraftTable>>,
 }
 
 impl Fuse {
     /// Nothing unless the tree checks permissions.
     fn caller(&self, request: &Request) -> Option<Caller> {
-        let desk = self.desk.as_ref().filter(|_| self.tree.checker == Checker::Tree)?;
+        let draft_table =
+            self.draft_table.as_ref().filter(|_| self.tree.checker == Checker::Tree)?;
         Some(Caller::new(
             request.pid(),
-            desk,
-            desk.client.clone(),
+            draft_table,
+            draft_table.client.clone(),
             request.uid().zip(request.gid()),
         ))
     }
@@ -72,7 +73,7 @@ impl Fuse {
 
     /// What the client has cached is answered on the thread that took the request.
     fn run<F: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Arc<Tree>) -> F) {
-        if self.desk.as_ref().is_some_and(|it| it.outages.is_cut_off()) {
+        if self.draft_table.as_ref().is_some_and(|it| it.outages.is_cut_off()) {
             // The runtime may be gone. A reply that is dropped says `EIO`.
             return;
         }
@@ -142,7 +143,7 @@ impl Filesystem for Fuse {
         if let Err(error) = self.pass_gate(request, ino) {
             return reply.error(error.into());
         }
-        if self.desk.is_none() && self.tree.gate.is_none() {
+        if self.draft_table.is_none() && self.tree.gate.is_none() {
             return reply.error(Errno::ENOSYS);
         }
         let mut flags = FopenFlags::empty();
@@ -170,13 +171,13 @@ impl Filesystem for Fuse {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let (desk, thread) = (self.desk.clone(), request.pid());
-        let noted = desk.as_ref().map(|it| it.outages.note_read(thread, owner.is_some()));
+        let (draft_table, thread) = (self.draft_table.clone(), request.pid());
+        let noted = draft_table.as_ref().map(|it| it.outages.note_read(thread, owner.is_some()));
         // A read cannot say "retry later", so it waits.
         self.run(async move |tree| {
             let read = || tree.read(ino.0, offset, len as usize);
-            let bytes = match desk {
-                Some(desk) => desk.outages.ride_out(thread, read).await,
+            let bytes = match draft_table {
+                Some(draft_table) => draft_table.outages.ride_out(thread, read).await,
                 None => loop {
                     match read().await {
                         Err(Error::OUT_OF_REACH) => sleep(RETRY_PAUSE).await,

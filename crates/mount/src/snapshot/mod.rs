@@ -73,7 +73,7 @@ impl SnapshotMount {
         }
         let tree = Arc::new(tree);
         let (fuse, at) = (
-            Fuse { tree: tree.clone(), runtime: Runtime::current(), desk: None },
+            Fuse { tree: tree.clone(), runtime: Runtime::current(), draft_table: None },
             directory.clone(),
         );
         let mut session = env.blocking(move || Session::new(fuse, at, &config)).await?;

@@ -89,13 +89,13 @@ struct Started {
 impl Driver {
     pub(super) fn new(
         shards: ShardCount,
-        reign: CoordinatorEpoch,
+        leadership: CoordinatorEpoch,
         unsettled: Vec<(TxnId, Decision)>,
         sweeps: Vec<Sweep>,
     ) -> Driver {
         let mut driver = Driver {
             shards,
-            next_id: TxnId { reign, number: 0 },
+            next_id: TxnId { leadership, number: 0 },
             requests: HashMap::default(),
             weight: 0,
             weight_by_uid: HashMap::default(),
@@ -108,7 +108,7 @@ impl Driver {
             late_intents: HashMap::default(),
             to_finish: Vec::new(),
             differences: Vec::new(),
-            outboxes: Outboxes::new(shards, reign, sweeps),
+            outboxes: Outboxes::new(shards, leadership, sweeps),
             answers: VecDeque::new(),
             clock: Time::ZERO,
             postdates: false,
@@ -208,7 +208,7 @@ impl Driver {
     pub fn poll_command(&mut self) -> Option<Command> {
         if !self.differences.is_empty() {
             let differences = std::mem::take(&mut self.differences);
-            return Some(Command::Doubt { reign: self.next_id.reign, differences });
+            return Some(Command::Doubt { leadership: self.next_id.leadership, differences });
         }
         let (mut decide, mut bytes) = (Vec::new(), 0);
         while bytes < FULL_COMMAND_BYTES
@@ -218,9 +218,13 @@ impl Driver {
             bytes += codec::size(&prepared);
             decide.push(prepared);
         }
-        let (reign, finish) = (self.next_id.reign, std::mem::take(&mut self.to_finish));
+        let (leadership, finish) = (self.next_id.leadership, std::mem::take(&mut self.to_finish));
         let has_work = decide.len() + finish.len() > 0;
-        has_work.then(|| Command::Decide { reign, decide: codec::Since::in_base(decide), finish })
+        has_work.then(|| Command::Decide {
+            leadership,
+            decide: codec::Since::in_base(decide),
+            finish,
+        })
     }
 
     /// Takes what came of a command, which may let the queue move up.
@@ -341,7 +345,7 @@ impl Driver {
         }
     }
 
-    /// The intent has an id of this reign, since a sweep would drop one of an earlier.
+    /// The intent has an id of this leadership, since a sweep would drop one of an earlier.
     fn prepare_late(&mut self, shard: ShardId, settle: Settle) {
         self.next_id.number += 1;
         let txn = self.next_id;

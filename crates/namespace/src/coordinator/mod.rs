@@ -9,7 +9,7 @@
 //! about directories (their paths, permissions and parents) is here, and changes only by decisions.
 //! So two moves that would make a cycle together need no lock between them: the second is told no.
 //!
-//! Each driver begins a *reign* with an entry of its own. No transaction of an earlier reign is
+//! Each driver begins a *leadership* with an entry of its own. No transaction of an earlier leadership is
 //! decided after that. So once a shard has settled those that were, it can *sweep* away its other
 //! old intents.
 //!
@@ -51,35 +51,35 @@ pub use driver::Driver;
 pub(crate) use reach::shard_of_lock;
 pub use txn::{Prepared, Txn};
 
-const REIGN: Cell<CoordinatorEpoch> = Table::new(b'r');
+const LEADERSHIP: Cell<CoordinatorEpoch> = Table::new(b'r');
 
 /// An entry in the coordinator's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Begins a reign, which is later than any that a shard has seen.
+    /// Begins a leadership, which is later than any that a shard has seen.
     TakeOver {
         /// The leader's term. If the coordinator has lost the end of its log, its indexes fall, but its
-        /// terms leap beyond all earlier indexes and terms.
+        /// terms jump beyond all earlier indexes and terms.
         term: u64,
     },
     /// A [`Command::Decide`] from before format level 2.
     OldDecide(CoordinatorEpoch, Vec<frozen::Prepared>, Vec<TxnId>),
     /// Drops a batch of expired outcomes.
     Prune,
-    /// Makes every path stale that has been resolved so far. The shards hear of it from the next reign.
+    /// Makes every path stale that has been resolved so far. The shards hear of it from the next leadership.
     BreakAllPaths,
-    /// Puts the tree of directories in doubt, breaks all paths, and ends the reign.
+    /// Puts the tree of directories in doubt, breaks all paths, and ends the leadership.
     Doubt {
-        /// The reign of the driver.
-        reign: CoordinatorEpoch,
+        /// The leadership of the driver.
+        leadership: CoordinatorEpoch,
         /// The shards whose checksums were more than the coordinator's, and by how much.
         differences: Vec<(ShardId, u64)>,
     },
     /// Decides some transactions, and forgets others. It must not be logged twice, so a driver that
-    /// does not know whether it was logged gives up, and a new reign begins.
+    /// does not know whether it was logged gives up, and a new leadership begins.
     Decide {
-        /// The reign of the driver.
-        reign: CoordinatorEpoch,
+        /// The leadership of the driver.
+        leadership: CoordinatorEpoch,
         /// Those that all of their shards have voted on.
         decide: Since<2, Vec<Prepared>>,
         /// Those that are settled on all of their shards.
@@ -90,11 +90,11 @@ pub enum Command {
 /// What applying a [`Command`] gives back to whoever proposed it.
 #[derive(Debug)]
 pub enum Output {
-    /// The driver of the new reign.
+    /// The driver of the new leadership.
     TookOver(Box<Driver>),
     /// What became of each transaction, for the driver.
     Advanced(Vec<(TxnId, DecideResult)>),
-    /// The driver's reign is over, and nothing was decided.
+    /// The driver's leadership is over, and nothing was decided.
     Deposed,
     /// There is nothing to say.
     Done,
@@ -107,7 +107,7 @@ pub type Reply = Result<Outcome, RpcError>;
 #[derive(Debug)]
 pub struct Coordinator {
     shards: ShardCount,
-    reign: CoordinatorEpoch,
+    leadership: CoordinatorEpoch,
     unsettled: usize,
     outcomes: ReplyCache,
 }
@@ -117,7 +117,7 @@ impl Coordinator {
     pub fn load(shards: ShardCount, state: &dyn State) -> Result<Coordinator, KvError> {
         Ok(Coordinator {
             shards,
-            reign: REIGN.get(state, &())?.unwrap_or(CoordinatorEpoch(0)),
+            leadership: LEADERSHIP.get(state, &())?.unwrap_or(CoordinatorEpoch(0)),
             unsettled: UNSETTLED.all(state).try_fold(0, |count, row| row.map(|_| count + 1))?,
             outcomes: ReplyCache::load(state)?,
         })
@@ -135,8 +135,9 @@ impl Coordinator {
     ) -> Result<Output, KvError> {
         Ok(match command {
             Command::TakeOver { term } => {
-                self.reign = CoordinatorEpoch(index.max(term).max(self.reign.0.saturating_add(1)));
-                REIGN.put(state, &(), &self.reign);
+                self.leadership =
+                    CoordinatorEpoch(index.max(term).max(self.leadership.0.saturating_add(1)));
+                LEADERSHIP.put(state, &(), &self.leadership);
                 let unsettled = UNSETTLED.all(state).collect::<Result<_, _>>()?;
                 let paths_broke = dirs::all_paths_broke(state)?;
                 let sweep = |shard: ShardId| {
@@ -144,14 +145,27 @@ impl Coordinator {
                     Ok(Sweep { paths_broke, tally })
                 };
                 let sweeps = self.shards.all().map(sweep).collect::<Result<_, KvError>>()?;
-                Output::TookOver(Box::new(Driver::new(self.shards, self.reign, unsettled, sweeps)))
+                Output::TookOver(Box::new(Driver::new(
+                    self.shards,
+                    self.leadership,
+                    unsettled,
+                    sweeps,
+                )))
             }
-            Command::Decide { reign, .. } | Command::Doubt { reign, .. } if reign != self.reign => {
+            Command::Decide { leadership, .. } | Command::Doubt { leadership, .. }
+                if leadership != self.leadership =>
+            {
                 Output::Deposed
             }
-            Command::OldDecide(reign, decide, finish) => {
+            Command::OldDecide(leadership, decide, finish) => {
                 let decide = Since::in_base(decide.into_iter().map(Prepared::from).collect());
-                self.apply(state, index, now, offset, Command::Decide { reign, decide, finish })?
+                self.apply(
+                    state,
+                    index,
+                    now,
+                    offset,
+                    Command::Decide { leadership, decide, finish },
+                )?
             }
             Command::BreakAllPaths => {
                 *now = now.next();
@@ -192,7 +206,7 @@ impl Coordinator {
     }
 }
 
-pin_tables!(REIGN);
+pin_tables!(LEADERSHIP);
 
 #[cfg(test)]
 tidewater_formats::pin!(Wire, Metadata: |samples| _ = samples.of::<Command>());

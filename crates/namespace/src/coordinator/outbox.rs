@@ -1,6 +1,6 @@
 //! What a driver has yet to tell each shard.
 //!
-//! A sweep drops a shard's intents from earlier reigns without carrying anything out. Had one of
+//! A sweep drops a shard's intents from earlier leaderships without carrying anything out. Had one of
 //! them been decided, half of a move would be lost. So a shard's sweep is sent only after that
 //! shard has confirmed every settle that this driver *inherited*.
 //!
@@ -25,7 +25,7 @@ const BYTES_PER_STEP: usize = 4096;
 
 #[derive(Debug)]
 pub struct Outboxes {
-    reign: CoordinatorEpoch,
+    leadership: CoordinatorEpoch,
     /// How many batches have been made, which numbers the next.
     batches: u64,
     by_shard: Vec<Outbox>,
@@ -37,7 +37,7 @@ pub struct Outboxes {
 struct Outbox {
     settles: VecDeque<Settle>,
     prepares: VecDeque<Prepare>,
-    /// How many settles from earlier reigns the shard has yet to confirm. The sweep waits for
+    /// How many settles from earlier leaderships the shard has yet to confirm. The sweep waits for
     /// those.
     inherited: usize,
     /// Until it has been sent.
@@ -47,11 +47,11 @@ struct Outbox {
 }
 
 impl Outboxes {
-    /// Any shard may hold intents that an earlier reign left undecided, so all are due a sweep.
-    pub fn new(shards: ShardCount, reign: CoordinatorEpoch, sweeps: Vec<Sweep>) -> Outboxes {
+    /// Any shard may hold intents that an earlier leadership left undecided, so all are due a sweep.
+    pub fn new(shards: ShardCount, leadership: CoordinatorEpoch, sweeps: Vec<Sweep>) -> Outboxes {
         let with_sweep = |sweep| Outbox { sweep: Some(sweep), ..Outbox::default() };
         let by_shard = sweeps.into_iter().map(with_sweep).collect();
-        Outboxes { reign, batches: 0, by_shard, ready: shards.all().collect() }
+        Outboxes { leadership, batches: 0, by_shard, ready: shards.all().collect() }
     }
 
     pub fn prepare(&mut self, shard: ShardId, prepare: Prepare) {
@@ -67,7 +67,7 @@ impl Outboxes {
     }
 
     pub fn settle(&mut self, shard: ShardId, settle: Settle) {
-        let is_inherited = settle.txn.reign < self.reign;
+        let is_inherited = settle.txn.leadership < self.leadership;
         let outbox = self.add_to(shard);
         outbox.inherited += usize::from(is_inherited);
         for id in lists_written_by(&settle) {
@@ -104,7 +104,7 @@ impl Outboxes {
             self.ready.remove(&shard);
         }
         self.batches += 1;
-        Steps { shard, reign: self.reign, number: self.batches, settles, sweep, prepares }
+        Steps { shard, leadership: self.leadership, number: self.batches, settles, sweep, prepares }
     }
 
     /// Notes that the shard has applied `settle`.
@@ -117,7 +117,7 @@ impl Outboxes {
                 list.remove().1.into_iter().for_each(|prepare| self.prepare(shard, prepare));
             }
         }
-        if settle.txn.reign < self.reign {
+        if settle.txn.leadership < self.leadership {
             let outbox = &mut self.by_shard[usize::from(shard.0)];
             outbox.inherited -= 1;
             if outbox.inherited == 0 {

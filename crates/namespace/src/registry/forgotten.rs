@@ -14,21 +14,21 @@ use tidewater_protocol::volume::{Epoch, Geometry};
 use super::plan::{MAX_AMENDMENTS, most_volumes};
 use super::{Catalog, CatalogChange};
 
-/// After a leap, new sites skip up to so many epochs. It is half of those that one epoch of the cluster has.
+/// After a term jump, new sites skip up to so many epochs. It is half of those that one epoch of the cluster has.
 const MAX_SKIPPED_EPOCHS: u64 = 1 << 15;
 
 /// What the registry's leader has learnt of such volumes.
 #[derive(Debug, Clone, Default)]
 pub struct ForgottenVolumes {
-    leap: u64,
+    term_jump: u64,
     /// How many disks have blocks of each geometry in a volume.
     found: BTreeMap<VolumeId, [u32; Geometry::ALL.len()]>,
 }
 
 impl ForgottenVolumes {
-    /// For a registry whose log last leapt in this term, or has never if that is zero.
-    pub fn after(leap: u64) -> ForgottenVolumes {
-        ForgottenVolumes { leap, found: BTreeMap::new() }
+    /// For a registry whose log last jumped to this term, or has never if that is zero.
+    pub fn after(term_jump: u64) -> ForgottenVolumes {
+        ForgottenVolumes { term_jump, found: BTreeMap::new() }
     }
 
     /// Notes that one disk has a block of `geometry` in `volume`.
@@ -56,7 +56,7 @@ impl ForgottenVolumes {
     /// `change`, and what must be logged with it.
     ///
     /// A writer may remember a forgotten site, and its save is checked by that site's epoch. So a new site gets an epoch that
-    /// follows from the leap. If its volume has blocks already, it is also audited, so that `status` tells of what is missing.
+    /// follows from the term jump. If its volume has blocks already, it is also audited, so that `status` tells of what is missing.
     pub(super) fn complete(
         &self,
         catalog: &Catalog,
@@ -64,10 +64,10 @@ impl ForgottenVolumes {
     ) -> impl Iterator<Item = CatalogChange> + use<> {
         let mut more = Vec::new();
         if let CatalogChange::Place { volume, region, .. } = change
-            && self.leap > 0
+            && self.term_jump > 0
         {
             let epoch =
-                Epoch(catalog.first_epoch().0 + 2 + (self.leap % MAX_SKIPPED_EPOCHS) as u32);
+                Epoch(catalog.first_epoch().0 + 2 + (self.term_jump % MAX_SKIPPED_EPOCHS) as u32);
             more.push(CatalogChange::PassEpoch(PassEpoch { volume, region, epoch }));
             if self.found.contains_key(&volume) {
                 let report = ReportLosses { suspect: [volume].into(), ..ReportLosses::new(region) };

@@ -161,7 +161,7 @@ impl StorageView<'_> {
             }
         }
         let silent = self.census.silent_nodes().iter().copied().collect();
-        Changes { volumes, edits, version, latest: self.catalog.version(), leap: 0, silent }
+        Changes { volumes, edits, version, latest: self.catalog.version(), term_jump: 0, silent }
     }
 
     /// Answers [`ListDisks`](tidewater_protocol::registry::ListDisks).

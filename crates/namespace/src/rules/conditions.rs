@@ -102,7 +102,7 @@ impl OpContext<'_> {
 
     /// Keeps the start of a stream from being published under another name, by anyone but its writer.
     pub(super) fn require_whole(&self, file: &File) -> Result<(), FsError> {
-        let is_own = || self.write.conditions.contains(&Condition::OwnStream(file.id.veiled()));
+        let is_own = || self.write.conditions.contains(&Condition::OwnStream(file.id.redacted()));
         if file.cut_short.is_none() || is_own() {
             return Ok(());
         }

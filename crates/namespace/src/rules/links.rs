@@ -14,9 +14,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::format::Level;
-use tidewater_protocol::heirs::{Descent, Heir};
 use tidewater_protocol::link::{LinkId, LinkSource, MAX_LINKS};
 use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::successors::{Descent, FileSuccessor};
 use tidewater_protocol::txn::{Effect, Fact, Lock};
 use tidewater_protocol::write::{NewFile, Onto, Op, Removed};
 use tidewater_protocol::{
@@ -167,8 +167,8 @@ fn update(
         let inode = found.get(&(*dir, name)).filter(|it| it.link == Some(id))?.inode();
         // Whoever could reach the name can reach one beside it. `rm -r` takes the last name last.
         let &(to_dir, to_name) = all.iter().max_by_key(|(other, _)| other == dir)?;
-        let heir = Heir::new(to_dir, to_name.clone(), now, inode);
-        hand_on(level, Removed { dir: *dir, name: name.clone(), until: now }, heir)
+        let successor = FileSuccessor::new(to_dir, to_name.clone(), now, inode);
+        hand_on(level, Removed { dir: *dir, name: name.clone(), until: now }, successor)
     });
     effects.extend(to_survivor);
     if all.len() == 1 {

@@ -15,10 +15,10 @@ mod validate;
 
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
-use tidewater_protocol::heirs::Restoring;
 use tidewater_protocol::permissions::{
     changed_access, changed_times, check_sticky, check_xattr_change, of_new_dir,
 };
+use tidewater_protocol::successors::Restoring;
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Change, Extras, Made, MoveTo, Mutation, Op, StreamEnd};
 use tidewater_protocol::{
@@ -261,7 +261,7 @@ impl OpContext<'_> {
     fn end_stream(&self, at: &Place, id: FileId, end: StreamEnd) -> OpPlan {
         let file = self.file(at)?;
         self.may_write(file)?;
-        let is_overwritten = file.id.veiled() != id.veiled() && file.is_overwrite;
+        let is_overwritten = file.id.redacted() != id.redacted() && file.is_overwrite;
         let is_whole_already = end == StreamEnd::Whole && file.cut_short.is_none();
         if is_overwritten || is_whole_already || file.contents.kind() != Kind::File {
             return Ok(Vec::new());

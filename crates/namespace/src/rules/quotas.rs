@@ -4,8 +4,8 @@
 //! *grant* with the request. The rules work it out again from the facts of the decision, and refuse what is not covered.
 
 use tidewater_protocol::format::Level;
-use tidewater_protocol::heirs::Restoring;
 use tidewater_protocol::quota::{Amount, Charge, QuotaChange};
+use tidewater_protocol::successors::Restoring;
 use tidewater_protocol::txn::{Effect, Fact, Lock};
 use tidewater_protocol::write::{NewContents, NewFile, Onto, Op};
 use tidewater_protocol::{DirId, Entry, File, FsError, Layout, MAX_DEPTH, Place};

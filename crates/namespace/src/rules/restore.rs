@@ -1,10 +1,12 @@
-//! What a restore means, and which operations leave [heirs](tidewater_protocol::heirs).
+//! What a restore means, and which operations leave [successors](tidewater_protocol::successors).
 
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
-use tidewater_protocol::heirs::{Descent, Heir, Original, Regrouped, Restoring, Succession};
 use tidewater_protocol::permissions::{restored_by, within};
 use tidewater_protocol::quota::QuotaChange;
+use tidewater_protocol::successors::{
+    Descent, FileSuccessor, Original, Regrouped, Restoring, Succession,
+};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Mutate, Onto, Op, Removed};
 use tidewater_protocol::{Access, DirId, Entry, File, FileId, FsError, Inode, Name, Place, Time};
@@ -82,7 +84,7 @@ impl OpContext<'_> {
         Ok(if succession.is_some() { restored_by(self.user, access) } else { access })
     }
 
-    /// If `effects` restore a file or a directory, makes it the heir of its original and of all else that it succeeds.
+    /// If `effects` restore a file or a directory, makes it the successor of its original and of all else that it succeeds.
     pub(super) fn take_over(&self, effects: &[Effect]) -> Vec<Effect> {
         if self.restoring().is_none() && !matches!(self.op, Op::Restore { .. }) {
             return Vec::new();
@@ -143,7 +145,7 @@ impl OpContext<'_> {
             .then(|| Original::File(Removed { dir, name: name.clone(), until: Time::MAX }))
     }
 
-    /// What makes the file that `effects` put under a name the heir of `version`.
+    /// What makes the file that `effects` put under a name the successor of `version`.
     pub(super) fn hand_on_to_new_file(
         &self,
         version: Removed,
@@ -151,8 +153,11 @@ impl OpContext<'_> {
         effects: &[Effect],
     ) -> Option<Effect> {
         let (dir, name, file) = new_file_in(effects)?;
-        let heir = Heir { descent, ..Heir::new(dir, name.clone(), self.now, file.inode()) };
-        hand_on(self.level, version, heir)
+        let successor = FileSuccessor {
+            descent,
+            ..FileSuccessor::new(dir, name.clone(), self.now, file.inode())
+        };
+        hand_on(self.level, version, successor)
     }
 }
 
@@ -165,8 +170,8 @@ fn new_file_in(effects: &[Effect]) -> Option<(DirId, &Name, &File)> {
 }
 
 /// Nothing at the first format level, which cannot store it.
-pub(super) fn hand_on(level: Level, version: Removed, heir: Heir) -> Option<Effect> {
-    Some(Effect::HandOn(version, Since::new(level, heir).ok()?))
+pub(super) fn hand_on(level: Level, version: Removed, successor: FileSuccessor) -> Option<Effect> {
+    Some(Effect::HandOn(version, Since::new(level, successor).ok()?))
 }
 
 /// Only a new file, or another directory, can be a copy.

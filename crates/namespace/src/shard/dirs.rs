@@ -206,8 +206,14 @@ fn swap(
         None => ENTRIES.delete(state, &key),
     }
     let Some(old) = old else { return Ok(None) };
-    let past =
-        Past { found: old.clone(), ending, replaced_by, bulk: None, shared_bytes, heirs: None };
+    let past = Past {
+        found: old.clone(),
+        ending,
+        replaced_by,
+        bulk: None,
+        shared_bytes,
+        successors: None,
+    };
     history::add_entry(state, dir, time, key.1, past)?;
     Ok(Some(old.entry))
 }

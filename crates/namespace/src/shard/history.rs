@@ -10,10 +10,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Since;
-use tidewater_protocol::heirs::Heir;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::{Emptied, Found, Listed};
+use tidewater_protocol::successors::FileSuccessor;
 use tidewater_protocol::write::{Bulk, Removed};
 use tidewater_protocol::{DirId, Directory, Entry, File, FileId, Name, Time, Timed};
 
@@ -65,7 +65,7 @@ pub struct Past {
     pub shared_bytes: u64,
     /// Where its file went on, unless that was by a move, or by a restore of this very version under its name.
     #[serde(default, with = "tidewater_protocol::codec::Added::<5503>")]
-    pub heirs: Option<Since<1, Vec<Heir>>>,
+    pub successors: Option<Since<1, Vec<FileSuccessor>>>,
 }
 
 impl Past {
@@ -510,7 +510,7 @@ pub fn drop_removed_dir(state: &mut dyn State, dir: DirId) -> Result<(), KvError
     if removed_dir(state, dir)?.is_some_and(|it| it.time <= pruned) && !held::any_in(state, dir)? {
         REMOVED_DIRS.delete(state, &dir);
         EMPTIED.delete(state, &dir);
-        super::heirs::forget_dir(state, dir)?;
+        super::successors::forget_dir(state, dir)?;
     }
     Ok(())
 }

@@ -25,7 +25,7 @@ pub struct Intents {
     /// By the time that each commits after.
     by_time: BTreeSet<(Time, TxnId)>,
     locks: Locks,
-    /// The reign and the number of the latest batch of steps.
+    /// The leadership and the number of the latest batch of steps.
     latest: (CoordinatorEpoch, u64),
 }
 
@@ -51,7 +51,7 @@ impl Intents {
     /// later batch, so going by the batch's number is enough. Settles and sweeps are safe to take
     /// from any batch.
     pub fn admit(&mut self, state: &mut dyn State, steps: &Steps) -> bool {
-        let batch = (steps.reign, steps.number);
+        let batch = (steps.leadership, steps.number);
         if batch > self.latest {
             self.latest = batch;
             LATEST.put(state, &(), &batch);
@@ -85,11 +85,11 @@ impl Intents {
         Some(held.since)
     }
 
-    /// Drops the intents from before `reign`, and says whether there were any. The driver has settled all
+    /// Drops the intents from before `leadership`, and says whether there were any. The driver has settled all
     /// of them that were decided.
-    pub fn sweep(&mut self, state: &mut dyn State, reign: CoordinatorEpoch) -> bool {
+    pub fn sweep(&mut self, state: &mut dyn State, leadership: CoordinatorEpoch) -> bool {
         let before = self.len();
-        while let Some(&txn) = self.open.keys().next().filter(|txn| txn.reign < reign) {
+        while let Some(&txn) = self.open.keys().next().filter(|txn| txn.leadership < leadership) {
             self.end(state, txn);
         }
         self.len() < before

@@ -6,8 +6,8 @@
 use std::mem::take;
 
 use tidewater_kv::KvError;
-use tidewater_protocol::heirs::Heir;
 use tidewater_protocol::read::{Found, Locate, Scope, Whereabouts};
+use tidewater_protocol::successors::FileSuccessor;
 use tidewater_protocol::{Access, Entry, FsError, Name, Time};
 
 use super::history::{self, Ending};
@@ -19,8 +19,8 @@ pub struct Passed {
     until: Time,
     /// The last version of the file so far, and when it ended.
     last: Option<(Found, Time)>,
-    /// The heirs of those versions.
-    heirs: Vec<Heir>,
+    /// The successors of those versions.
+    successors: Vec<FileSuccessor>,
 }
 
 impl Query for Locate {
@@ -49,10 +49,10 @@ impl Query for Locate {
         if let Some(found) = view.entry(&self.name)?.filter(|found| is_wanted(self, found)) {
             return Ok(Some(Ok(Whereabouts::Here(found))));
         }
-        let Some(Passed { until: passed, last, heirs }) = progress else {
+        let Some(Passed { until: passed, last, successors }) = progress else {
             // The history is read in steps of its own, which do not hold the shard.
             *progress =
-                Some(Passed { until: self.since.previous(), last: None, heirs: Vec::new() });
+                Some(Passed { until: self.since.previous(), last: None, successors: Vec::new() });
             return Ok(None);
         };
         // A version that is held beyond its retention has lost those that came after it.
@@ -68,11 +68,17 @@ impl Query for Locate {
                 _ if !is_wanted(self, &past.found) && last.is_some() => break,
                 _ if !is_wanted(self, &past.found) => {}
                 _ => {
-                    let more = super::heirs::of(view.state, view.id, &self.name, &past)?;
-                    heirs.extend(more.into_iter().filter(|heir| heir.time <= view.time));
-                    heirs.truncate(Heir::MAX_FOLLOWED);
+                    let more = super::successors::of(view.state, view.id, &self.name, &past)?;
+                    successors
+                        .extend(more.into_iter().filter(|successor| successor.time <= view.time));
+                    successors.truncate(FileSuccessor::MAX_FOLLOWED);
                     if let Ending::MovedTo(dir, name) = past.ending {
-                        return Ok(Some(Ok(Whereabouts::Moved(dir, name, until, take(heirs)))));
+                        return Ok(Some(Ok(Whereabouts::Moved(
+                            dir,
+                            name,
+                            until,
+                            take(successors),
+                        ))));
                     }
                     *last = Some((past.found, until));
                 }
@@ -82,12 +88,13 @@ impl Query for Locate {
                 return Ok(None);
             }
         }
-        let ended = last.take().map(|(found, until)| Whereabouts::Ended(found, until, take(heirs)));
+        let ended =
+            last.take().map(|(found, until)| Whereabouts::Ended(found, until, take(successors)));
         Ok(Some(ended.ok_or(FsError::NotFound)))
     }
 }
 
 fn is_wanted(query: &Locate, found: &Found) -> bool {
     let Entry::File(file) = &found.entry else { return false };
-    file.inode() == query.inode && query.only.is_none_or(|id| id.veiled() == file.id.veiled())
+    file.inode() == query.inode && query.only.is_none_or(|id| id.redacted() == file.id.redacted())
 }

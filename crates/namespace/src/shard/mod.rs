@@ -16,7 +16,6 @@ mod conditions;
 mod dirs;
 mod files;
 mod first_page;
-mod heirs;
 mod held;
 mod history;
 mod intents;
@@ -33,6 +32,7 @@ mod receipts;
 mod reconcile;
 mod sharing;
 pub mod snapshots;
+mod successors;
 mod tails;
 mod unfinished;
 mod uptime;
@@ -72,7 +72,7 @@ use snapshots::{builds, catalog};
 use unfinished::Space;
 pub use uptime::{Moment, Uptime};
 
-const REPORTED_LEAP: Cell<u64> = Table::new(b'R');
+const REPORTED_TERM_JUMP: Cell<u64> = Table::new(b'R');
 
 /// An entry in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,7 +105,7 @@ pub enum Command {
         shown: Time,
     },
     /// The coordinator has been told that writes from before this term may have been lost.
-    LeapReported(u64),
+    TermJumpReported(u64),
     /// A step of the pass that writes lost records again.
     Reconcile(Step),
     /// Storage is short, so a batch of the oldest unfinished versions that have blocks is dropped.
@@ -168,7 +168,7 @@ pub struct Shard {
     last_loss: LastLoss,
     /// The earliest time that can still be read.
     history_begins: Time,
-    reported_leap: u64,
+    reported_term_jump: u64,
 }
 
 impl Shard {
@@ -185,7 +185,7 @@ impl Shard {
             uptime: Uptime::load(state)?,
             last_loss: LastLoss::load(state)?,
             history_begins: history::begins(state)?,
-            reported_leap: REPORTED_LEAP.load(state)?,
+            reported_term_jump: REPORTED_TERM_JUMP.load(state)?,
         })
     }
 
@@ -234,9 +234,9 @@ impl Shard {
                 Output::IsHeeded(self.parts.take_step(state, &self.files, *now, (id, step))?)
             }
             Command::Usage(step) => Output::IsHeeded(self.take_usage_step(state, *now, step)?),
-            Command::LeapReported(term) => {
-                self.reported_leap = term;
-                REPORTED_LEAP.put(state, &(), &term);
+            Command::TermJumpReported(term) => {
+                self.reported_term_jump = term;
+                REPORTED_TERM_JUMP.put(state, &(), &term);
                 Output::Done
             }
             Command::Reconcile(step) => {
@@ -325,9 +325,9 @@ impl Shard {
         self.leases.lock_held_at(call.inode, call.at).map(|it| (it.since, it.ranges.clone()))
     }
 
-    /// The term of the last [`Command::LeapReported`], or zero.
-    pub fn reported_leap(&self) -> u64 {
-        self.reported_leap
+    /// The term of the last [`Command::TermJumpReported`], or zero.
+    pub fn reported_term_jump(&self) -> u64 {
+        self.reported_term_jump
     }
 
     /// The records and chores.
@@ -441,7 +441,7 @@ impl Shard {
     }
 }
 
-pin_tables!(REPORTED_LEAP);
+pin_tables!(REPORTED_TERM_JUMP);
 
 #[cfg(test)]
 tidewater_formats::pin!(Wire, Metadata: |samples| _ = samples.of::<Command>());

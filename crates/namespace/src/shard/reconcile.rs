@@ -1,16 +1,16 @@
 //! Getting back the records that a shard has lost, of files that are still listed.
 //!
 //! A missing record is taken to mean that nothing lists the file. That is false once the home has lost
-//! writes, since the entry may have been moved to a shard that has not. So from each leap of its log a
+//! writes, since the entry may have been moved to a shard that has not. So from each term jump in its log a
 //! shard fences nothing, until a *pass* has read the entries of all shards and written those records again.
 //!
 //! The pass must miss no file, though files are moved meanwhile. It first begins on every shard, which
 //! then drops no version and purges no file until the pass ends. It then reads all shards as they were
-//! at one later time, when each file was in exactly one. A leap ends a shard's part in a pass, so a pass
+//! at one later time, when each file was in exactly one. A term jump ends a shard's part in a pass, so a pass
 //! never speaks for a loss that came after it began. See journal/bugs/827-a-moved-file-loses-its-record-in-a-restore.md.
 //!
 //! A shard that has lost a move out of it lists a file that another shard owns too. So it also drops no
-//! version from its leap on, and the same pass shows each home the owners of its files: see `files/owners.rs`.
+//! version from its term jump on, and the same pass shows each home the owners of its files: see `files/owners.rs`.
 //! A purge that has yet to be relayed stands for an owner, so it too stays where it is until the pass has ended.
 //!
 //! The pass also gives a home the keys, the branches and the joins of its listed tails, and removes the versions that came
@@ -41,7 +41,7 @@ const IS_RECOUNTED: Cell<Since<1, ()>> = Table::new(b'>');
 
 impl Shard {
     /// Takes note that entries may have been lost after the one that was applied last, at `time`.
-    pub fn handle_leap(&mut self, state: &mut dyn State, time: Time) {
+    pub fn handle_term_jump(&mut self, state: &mut dyn State, time: Time) {
         // An intent may have been settled in the lost entries, at an earlier time than theirs.
         self.need_pass(state, self.safe_time(time));
         self.last_loss.note(state, time);

@@ -2,7 +2,7 @@
 //!
 //! A shard that goes back to a backup brings back entries that had been appended to or handed on. And a
 //! coordinator that loses a decision can leave a move or an append half done. Nobody knows which entries
-//! those are, so it is all that the shard had when its log last leapt, or a sweep last dropped an intent.
+//! those are, so it is all that the shard had when its term last jumped, or a sweep last dropped an intent.
 //!
 //! They are not rewritten. Every change begins with a fact, so that is marked, and the mark stays with
 //! the file through moves and the history until it is next written. A needless mark costs one branch.
@@ -15,7 +15,7 @@ use crate::table::{Cell, Table};
 
 const LAST_LOSS: Cell<Time> = Table::new(b'Z');
 
-/// The log time of the last leap or dropped intent.
+/// The log time of the last term jump or dropped intent.
 #[derive(Debug)]
 pub struct LastLoss(Time);
 

@@ -1,7 +1,7 @@
 //! For how long the shard has been up, which is what its history ages by.
 //!
 //! Cluster time will not do. It goes on while one of several replica sets is down, and that set's time
-//! leaps when it meets the others again, perhaps just after it has logged a removal. So the shard's
+//! jumps when it meets the others again, perhaps just after it has logged a removal. So the shard's
 //! leaders count the time for which they serve, and log it. See journal/counted-time.md.
 
 use std::time::Duration;

@@ -13,7 +13,7 @@ use tidewater_protocol::write::{Mutation, Op, Removed, RequestId};
 use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId, codec};
 
 use super::{
-    Output, Shard, conditions, dirs, heirs, history, links, long_joins, receipts, tails,
+    Output, Shard, conditions, dirs, history, links, long_joins, receipts, successors, tails,
     unfinished, usage,
 };
 use crate::coordinator::shard_of_lock;
@@ -160,15 +160,15 @@ impl Shard {
         }
         let mut votes = Vec::new();
         if let Some(Sweep { paths_broke, tally }) = steps.sweep {
-            if !planted::is(Bug::SkipSweep) && self.intents.sweep(state, steps.reign) {
+            if !planted::is(Bug::SkipSweep) && self.intents.sweep(state, steps.leadership) {
                 // If the coordinator has lost the decision, other shards may have done their part.
                 self.last_loss.note(state, *now);
             }
             *now = paths_broke.max(*now);
             self.breaks.add(state, paths_broke, DirId::ROOT);
-            let excess = tally::before(state, steps.reign)?.wrapping_sub(tally);
+            let excess = tally::before(state, steps.leadership)?.wrapping_sub(tally);
             if excess != 0 {
-                let txn = TxnId { reign: steps.reign, number: 0 };
+                let txn = TxnId { leadership: steps.leadership, number: 0 };
                 votes.push(Vote { txn, time: *now, facts: vec![Fact::Tally(excess)] });
             }
         }
@@ -333,9 +333,9 @@ impl Shard {
             }
             Effect::Interrupt(dir, after) => history::note_interrupted(state, dir, after, time),
             Effect::KeepReceipt(dir, receipt) => receipts::add(state, time, dir, receipt),
-            Effect::HandOn(version, heir) => heirs::add(state, time, version, heir),
-            Effect::HandOnDir(dir, heir, descent) => {
-                heirs::add_for_dir(state, time, dir, heir, descent.map(|it| *it))
+            Effect::HandOn(version, successor) => successors::add(state, time, version, successor),
+            Effect::HandOnDir(dir, successor, descent) => {
+                successors::add_for_dir(state, time, dir, successor, descent.map(|it| *it))
             }
             Effect::Record(file, layout) => self.files.record(state, time, file, layout),
             Effect::EraseAbandoned(file, origin, spans) => {

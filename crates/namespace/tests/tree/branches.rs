@@ -50,7 +50,7 @@ fn back_up(replica: &Replica) -> Replica {
 fn restore(world: &mut World, shard: usize, backup: Replica) {
     let now = world.shards[shard].now;
     world.shards[shard] = backup;
-    world.leap_shard(shard);
+    world.jump_shards_term(shard);
     world.shards[shard].now = now;
 }
 
@@ -73,7 +73,7 @@ fn with_two_names() -> World {
     world.run(mv(at(B, "f"), at(A, "f"))).unwrap();
     append(&mut world, A, "y");
     restore(&mut world, 1, backup);
-    world.leap();
+    world.jump_term();
     world
 }
 
@@ -112,7 +112,7 @@ fn a_name_never_reads_the_bytes_of_another_in_place_of_those_that_it_has_lost() 
     world.run(mv(at(A, "f"), at(B, "f"))).unwrap();
     append(&mut world, B, "x");
     restore(&mut world, 0, backup);
-    world.leap();
+    world.jump_term();
     append(&mut world, A, "a");
     append(&mut world, B, "y");
     assert_eq!([text(&world, A), text(&world, B)], ["01a", "01?y"]);
@@ -131,7 +131,7 @@ fn a_move_that_is_settled_again_after_a_restore_brings_back_a_name_too() {
     append(&mut world, A, "x");
     restore(&mut world, 1, backup);
     settles.iter().for_each(|steps| _ = world.deliver(steps));
-    world.leap();
+    world.jump_term();
     append(&mut world, B, "a");
     assert_eq!([text(&world, A), text(&world, B)], ["01x", "01a"]);
 }
@@ -160,7 +160,7 @@ fn each_earlier_length_is_found_on_the_way_back_to_the_trunk() {
     for part in ["a", "b", "c", "d"] {
         versions.push((append(&mut world, B, part), text(&world, B)));
         if part != "b" {
-            world.leap_shard(1);
+            world.jump_shards_term(1);
         }
     }
     let newest = append(&mut world, A, "z");
@@ -191,7 +191,7 @@ fn all_branches_are_purged_with_their_tail() {
     let (mut world, mut tails) = (with_a_tail_in(B), Vec::new());
     for number in 0..1500 {
         if number % 400 == 399 {
-            world.leap_shard(1);
+            world.jump_shards_term(1);
         }
         append(&mut world, B, "a");
         tails.push(tail(&world, B));

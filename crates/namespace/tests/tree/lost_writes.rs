@@ -41,12 +41,12 @@ fn a_name_that_a_shard_has_got_back_does_not_remove_a_directory_that_has_moved_o
 }
 
 #[test]
-fn a_coordinator_that_has_lost_its_log_begins_a_later_reign_than_the_shards_have_seen() {
+fn a_coordinator_that_has_lost_its_log_begins_a_later_leadership_than_the_shards_have_seen() {
     let mut world = World::new();
     world.take_over();
     world.finish();
     world.roll_back_coordinator();
-    world.leap();
+    world.jump_term();
     world.make_dir(DirId::ROOT, "c", DirId(13));
     assert_eq!(world.ls(DirId::ROOT), "a b c");
     world.run(save(at(A, "f"), file(1))).unwrap();
@@ -66,7 +66,7 @@ fn with_lost_directories() -> World {
     world.make_dir(A, "c", C);
     world.make_dir(C, "d", D);
     world.roll_back_coordinator();
-    world.leap();
+    world.jump_term();
     world
 }
 
@@ -101,7 +101,7 @@ fn a_directory_whose_move_the_coordinator_has_lost_is_found_under_its_new_name()
     world.run(mv(at(DirId::ROOT, "b"), at(A, "moved"))).unwrap();
     world.make_dir(DirId::ROOT, "b", C);
     world.coordinator.state = backup;
-    world.leap();
+    world.jump_term();
     world.run(rmdir(DirId::ROOT, "b")).unwrap();
     assert_eq!(world.run(rmdir(DirId::ROOT, "a")).err(), Some(FsError::NotEmpty));
     world.run(rmdir(A, "moved")).unwrap();
@@ -122,7 +122,7 @@ fn a_move_that_the_coordinator_has_lost_lets_no_directory_into_itself() {
     let backup = world.coordinator.state.clone();
     world.run(mv(at(DirId::ROOT, "b"), at(A, "b"))).unwrap();
     world.coordinator.state = backup;
-    world.leap();
+    world.jump_term();
     let mut to = at(B, "a");
     assert_eq!(world.run(mv(at(DirId::ROOT, "a"), to.clone())).err(), Some(FsError::IntoItself));
     to.dir = Resolved { id: B, via: vec![A, B], at: world.coordinator.now };
@@ -147,7 +147,7 @@ fn the_old_name_of_a_directory_that_was_moved_is_removed_without_what_is_in_it()
     let backup = world.shards[0].state.clone();
     world.run(mv(at(DirId::ROOT, "c"), at(B, "c"))).unwrap();
     world.shards[0].state = backup;
-    world.leap();
+    world.jump_term();
     world.run(rmdir(DirId::ROOT, "c")).unwrap();
     assert_eq!([world.ls(DirId::ROOT), world.ls(B), world.ls(C)], ["a b", "c", "f"]);
     assert_eq!(world.run(rmdir(B, "c")).err(), Some(FsError::NotEmpty));
@@ -163,7 +163,7 @@ fn but_not_if_it_is_the_only_way_to_them() {
     world.make_dir(DirId::ROOT, "new", DirId(15));
     world.run(mv(at(A, "c"), at(DirId(15), "c"))).unwrap();
     world.shards[0].state = backup;
-    world.leap();
+    world.jump_term();
     assert_eq!(world.run(rmdir(A, "c")).err(), Some(FsError::NotEmpty));
     world.run(mv(at(A, "c"), at(B, "c"))).unwrap();
     assert_eq!([world.ls(A), world.ls(B), world.ls(C)], ["", "c", "f"]);
@@ -178,7 +178,7 @@ fn no_directory_moves_into_a_place_that_nobody_can_confirm() {
     let backups = (world.coordinator.state.clone(), world.shards[0].state.clone());
     world.run(mv(at(B, "d"), at(C, "d"))).unwrap();
     (world.coordinator.state, world.shards[0].state) = backups;
-    world.leap();
+    world.jump_term();
     assert_eq!(world.run(mv(at(B, "c"), at(D, "c"))).err(), Some(FsError::NotFound));
     let mut to = at(D, "c");
     to.dir = Resolved { id: D, via: vec![B, C, D], at: world.coordinator.now };
@@ -195,12 +195,12 @@ fn the_coordinator_resolves_paths_until_it_and_a_shard_differ() {
         found.unwrap().value
     };
     let mut world = World::new();
-    world.leap();
+    world.jump_term();
     assert_eq!(resolved(&world), [B]);
     let backup = world.coordinator.state.clone();
     world.run(mv(at(DirId::ROOT, "b"), at(A, "b"))).unwrap();
     world.coordinator.state = backup;
-    world.leap();
+    world.jump_term();
     assert_eq!(resolved(&world), []);
 }
 
@@ -215,7 +215,7 @@ fn permissions_that_the_coordinator_has_lost_still_keep_others_out() {
     let backup = world.coordinator.state.clone();
     world.run(chmod(0o755)).unwrap();
     world.coordinator.state = backup;
-    world.leap();
+    world.jump_term();
     let mut request = world.request(Op::MakeDir { at: at(B, "d"), mode: 0o755 });
     request.user = User { uid: 7, gid: 7, groups: Vec::new() };
     assert_eq!(world.send(&request).unwrap().value, Err(FsError::AccessDenied));

@@ -43,7 +43,7 @@ fn an_old_decision_has_the_effect_of_a_new_one() {
         let votes = world.deliver(&steps);
         world.leader.driver().handle_votes(steps, votes);
     }
-    let Some(coordinator::Command::Decide { reign, decide, finish }) =
+    let Some(coordinator::Command::Decide { leadership, decide, finish }) =
         world.leader.driver().poll_command()
     else {
         panic!()
@@ -51,7 +51,7 @@ fn an_old_decision_has_the_effect_of_a_new_one() {
     let txn = codec::encode(&coordinator::Txn::new(request.clone().split().0, A));
     let after_txn = codec::encode(&decide[0]).split_off(txn.len());
     let entry = [
-        codec::encode(&(OLD_DECIDE, reign, decide.len())),
+        codec::encode(&(OLD_DECIDE, leadership, decide.len())),
         // A move is laid out as it was.
         old_bytes(&request, &codec::encode(&request.op)),
         codec::encode(&A),

@@ -17,8 +17,8 @@ fn with_a_lost_record() -> World {
     world.run(save(at(A, "f"), file(1))).unwrap();
     world.run(mv(at(A, "f"), at(B, "f"))).unwrap();
     world.shards[0] = Replica { state, now };
-    world.leap_shard(0);
-    world.leap();
+    world.jump_shards_term(0);
+    world.jump_term();
     world.finish();
     world
 }
@@ -58,11 +58,11 @@ fn fence(world: &mut World, file: FileId) -> bool {
 }
 
 #[test]
-fn nothing_is_fenced_from_a_leap_to_the_end_of_a_pass_that_began_after_it() {
+fn nothing_is_fenced_from_a_term_jump_to_the_end_of_a_pass_that_began_after_it() {
     let mut world = with_a_lost_record();
     let first = begin(&mut world);
     let lost_after = world.shard(0).files().progress().lost_after;
-    world.leap_shard(0);
+    world.jump_shards_term(0);
     assert_eq!(step(&mut world, 0, Step::End(first[0])), Progress { lost_after, began: None });
     assert_eq!(suspects(&world, 0, first), None);
 
@@ -95,7 +95,7 @@ fn a_file_that_leaves_for_a_shard_that_has_been_read_is_found_in_the_history() {
 #[test]
 fn a_purged_file_gets_no_record_again() {
     let mut world = World::new();
-    world.leap_shard(0);
+    world.jump_shards_term(0);
     world.run(save(at(A, "f"), file(1))).unwrap();
     let began = begin(&mut world);
     let keep = Step::Keep(began[0], suspects(&world, 0, began).unwrap());
@@ -129,8 +129,8 @@ fn a_settle_that_was_lost_counts_though_its_time_is_before_the_end_of_the_backup
     let (state, now) = (world.shards[0].state.clone(), world.shards[0].now);
     world.finish();
     world.shards[0] = Replica { state, now };
-    world.leap_shard(0);
-    world.leap();
+    world.jump_shards_term(0);
+    world.jump_term();
     world.finish();
     assert!(!has_record(&world, file(1)));
     let began = begin(&mut world);
@@ -144,8 +144,8 @@ fn with_two_names() -> World {
     let (state, now) = (world.shards[0].state.clone(), world.shards[0].now);
     world.run(mv(at(A, "f"), at(B, "f"))).unwrap();
     world.shards[0] = Replica { state, now };
-    world.leap_shard(0);
-    world.leap();
+    world.jump_shards_term(0);
+    world.jump_term();
     world.finish();
     world
 }
@@ -184,14 +184,14 @@ fn a_file_with_two_names_outlives_one_that_expires_before_the_pass() {
 }
 
 #[test]
-fn a_shard_that_has_leapt_sends_no_purge_to_a_home_that_knows_of_no_loss() {
+fn a_shard_whose_term_has_jumped_sends_no_purge_to_a_home_that_knows_of_no_loss() {
     let mut world = World::new();
     world.run(save(at(B, "f"), file(1))).unwrap();
     let (state, now) = (world.shards[1].state.clone(), world.shards[1].now);
     world.run(mv(at(B, "f"), at(A, "f"))).unwrap();
     world.shards[1] = Replica { state, now };
-    world.leap_shard(1);
-    world.leap();
+    world.jump_shards_term(1);
+    world.jump_term();
     world.finish();
     world.run(Op::Remove { at: at(B, "f") }).unwrap();
     prune_and_relay(&mut world, 1);
@@ -204,7 +204,7 @@ fn a_shard_that_has_leapt_sends_no_purge_to_a_home_that_knows_of_no_loss() {
 #[test]
 fn one_owner_is_not_taken_for_two_though_it_moves_and_is_seen_again() {
     let mut world = World::new();
-    world.leap_shard(0);
+    world.jump_shards_term(0);
     world.run(save(at(A, "f"), file(1))).unwrap();
     let mut began = [Time::ZERO; 2];
     for (from, to) in [(A, B), (B, A)] {
@@ -232,8 +232,8 @@ fn a_file_with_two_names_outlives_the_pin_of_one_that_had_expired() {
     world.on_shard(0, Command::Upkeep(Task::Pin(vec![file(1)], std::time::Duration::MAX)));
     world.on_shard(0, Command::Prune(removed));
     world.shards[1] = Replica { state, now };
-    world.leap_shard(1);
-    world.leap();
+    world.jump_shards_term(1);
+    world.jump_term();
     world.finish();
     let began = begin(&mut world);
     (0..2).for_each(|shard| count(&mut world, shard, began));
@@ -253,8 +253,8 @@ fn a_file_with_two_names_outlives_a_purge_that_was_yet_to_be_relayed() {
     let removed = world.run(Op::Remove { at: at(B, "f") }).unwrap();
     world.on_shard(1, Command::Prune(removed));
     world.shards[0] = Replica { state, now };
-    world.leap_shard(0);
-    world.leap();
+    world.jump_shards_term(0);
+    world.jump_term();
     world.finish();
     let began = begin(&mut world);
     (0..2).for_each(|shard| count(&mut world, shard, began));
@@ -289,7 +289,7 @@ fn a_purge_that_a_pass_sees_at_both_ends_is_no_second_owner() {
     world.run(save(at(B, "f"), file(1))).unwrap();
     let removed = world.run(Op::Remove { at: at(B, "f") }).unwrap();
     world.on_shard(1, Command::Prune(removed));
-    world.leap_shard(0);
+    world.jump_shards_term(0);
     let began = begin(&mut world);
     world.on_shard(0, Command::Upkeep(Task::Purge(vec![file(1)])));
     [0, 1, 1].into_iter().for_each(|shard| count(&mut world, shard, began));

@@ -13,7 +13,7 @@ fn stream(number: u64) -> Op {
 }
 
 fn end(name: &str, number: u64) -> Op {
-    let stream_end = Some((file(number).veiled(), StreamEnd::Whole));
+    let stream_end = Some((file(number).redacted(), StreamEnd::Whole));
     Op::ChangeFile { at: at(A, name), change: Change::default(), stream_end }
 }
 
@@ -23,7 +23,7 @@ fn only_its_writer_moves_a_stream_until_that_has_ended_whole() {
     world.shards.iter_mut().chain([&mut world.coordinator]).for_each(|it| {
         tidewater_namespace::level::raise(&mut it.state, Level::NEWEST);
     });
-    let own = |number| [Condition::OwnStream(file(number).veiled())];
+    let own = |number| [Condition::OwnStream(file(number).redacted())];
     let refused = Err(FsError::CutShort(Since::in_base(())));
     let f_to_g = || mv(at(A, "f"), at(A, "g"));
     world.run(stream(1)).unwrap();

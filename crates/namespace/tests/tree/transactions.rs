@@ -56,7 +56,7 @@ fn a_prepare_that_comes_after_its_settle_is_refused_however_late() {
     assert_eq!(world.deliver(&prepares[0]), [], "its settle came in a later batch");
     world.take_over();
     world.run(mv(at(B, "f"), at(A, "g"))).unwrap();
-    assert_eq!(world.deliver(&prepares[0]), [], "it is from an earlier reign");
+    assert_eq!(world.deliver(&prepares[0]), [], "it is from an earlier leadership");
     assert_eq!(world.shard(0).intents(), 0);
 }
 

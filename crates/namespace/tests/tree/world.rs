@@ -76,7 +76,7 @@ pub struct World {
     pub coordinator: Replica,
     pub leader: Leader,
     entries: u64,
-    leaps: u64,
+    term_jumps: u64,
     rows_read: Cell<RowsRead>,
 }
 
@@ -110,8 +110,8 @@ impl World {
             level: Default::default(),
             upgraded_at: None,
         };
-        let (shards, coordinator, leader, entries, leaps, rows_read) = Default::default();
-        let mut world = World { map, shards, coordinator, leader, entries, leaps, rows_read };
+        let (shards, coordinator, leader, entries, term_jumps, rows_read) = Default::default();
+        let mut world = World { map, shards, coordinator, leader, entries, term_jumps, rows_read };
         world.take_over();
         world.make_dir(DirId::ROOT, "a", A);
         world.make_dir(DirId::ROOT, "b", B);
@@ -178,18 +178,18 @@ impl World {
         std::mem::replace(&mut self.leader, Leader { driver: Some(*driver), under_way: Vec::new() })
     }
 
-    /// Tells a shard that its log has leapt.
-    pub fn leap_shard(&mut self, id: usize) {
+    /// Tells a shard that its term has jumped.
+    pub fn jump_shards_term(&mut self, id: usize) {
         let mut shard = self.shard(id);
         let Replica { state, now } = &mut self.shards[id];
-        shard.handle_leap(state, *now);
+        shard.handle_term_jump(state, *now);
     }
 
-    /// Begins the reign that follows a restore, and sees its sweeps through.
-    pub fn leap(&mut self) {
+    /// Begins the leadership that follows a restore, and sees its sweeps through.
+    pub fn jump_term(&mut self) {
         self.on_coordinator(coordinator::Command::BreakAllPaths);
-        self.leaps += 1;
-        self.take_over_in(self.leaps << 40);
+        self.term_jumps += 1;
+        self.take_over_in(self.term_jumps << 40);
         self.finish();
     }
 

@@ -6,7 +6,7 @@
 //! reply     header, sealed(news, a piece of a train)
 //! refusal   header, with the ticket and the number of the packet that is refused
 //!
-//! news      map version: u64, leap: u64, is crowded: u8
+//! news      map version: u64, term jump: u64, is crowded: u8
 //! record    id: 54 bits, epoch: 10 bits, kind: u8, method or class: u8, message bytes: u16, message
 //! ```
 //!
@@ -134,7 +134,7 @@ pub struct News {
     /// The version of its cluster map.
     pub map_version: u64,
     /// As in its [`Welcome`](tidewater_protocol::node::Welcome).
-    pub leap: u64,
+    pub term_jump: u64,
     /// Whether these calls waited in a queue, so that their user should keep only one packet under way.
     pub is_crowded: bool,
 }
@@ -142,14 +142,14 @@ pub struct News {
 impl News {
     pub(super) fn write(&self, bytes: &mut Vec<u8>) {
         bytes.put_u64_le(self.map_version);
-        bytes.put_u64_le(self.leap);
+        bytes.put_u64_le(self.term_jump);
         bytes.put_u8(self.is_crowded.into());
     }
 
     pub(super) fn split(body: &[u8]) -> Option<(News, &[u8])> {
         let (mut news, rest) = body.split_at_checked(NEWS_BYTES)?;
-        let (map_version, leap) = (news.get_u64_le(), news.get_u64_le());
-        Some((News { map_version, leap, is_crowded: news.get_u8() & 1 != 0 }, rest))
+        let (map_version, term_jump) = (news.get_u64_le(), news.get_u64_le());
+        Some((News { map_version, term_jump, is_crowded: news.get_u8() & 1 != 0 }, rest))
     }
 }
 

@@ -32,7 +32,7 @@ const REST_IF_BLOCKED: Duration = Duration::from_secs(30);
 /// For this long after a server has said that it is crowded, a datagram that it does not answer is no sign of a firewall,
 /// and is no sign of anything before it has the second age. Guesses.
 const BUSY_COUNTS_FOR: Duration = Duration::from_secs(3);
-const BUSY_PATIENCE: Duration = Duration::from_millis(700);
+const BUSY_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// A call that has been held gets no early repeat, so it need not be looked at any sooner.
 const CROWDED_TIMEOUT: Duration = Duration::from_millis(100);
@@ -246,7 +246,7 @@ impl Link {
         let late_pong = state.lag.late_pong(Duration::ZERO);
         let is_busy = busy_until.is_some_and(|until| now < until + BUSY_COUNTS_FOR)
             || late_pong.is_some_and(|came| now < came + LATE_PONG_COUNTS_FOR);
-        if is_busy && schedule.age() < BUSY_PATIENCE {
+        if is_busy && schedule.age() < BUSY_TIMEOUT {
             return Some(Signs::None);
         }
         if heard > Some(last_sent) {

@@ -17,7 +17,7 @@ use super::{Link, RoundTrip};
 use crate::Connection;
 
 /// Calls wait this long for a first connection.
-const DIAL_PATIENCE: Duration = Duration::from_secs(2);
+const DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A dial is abandoned after this long.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -55,7 +55,7 @@ impl Link {
         let mut dials = FuturesUnordered::new();
         let overlap = if is_near { NEAR_DIAL_OVERLAP } else { DIAL_OVERLAP };
         let mut next_dial = pin!(sleep(overlap));
-        let mut patience = pin!(sleep(DIAL_PATIENCE));
+        let mut timer = pin!(sleep(DOWN_TIMEOUT));
         let (mut backoff, mut dialed) = (MIN_BACKOFF, Instant::now());
         dials.push(self.dial());
         loop {
@@ -75,7 +75,7 @@ impl Link {
                         backoff = MAX_BACKOFF.min(backoff * 2);
                     }
                 },
-                () = &mut patience, if !is_down => {
+                () = &mut timer, if !is_down => {
                     self.fail_calls(Some(RpcError::Unreachable));
                     // Nor is a slow dial a reason for another, unless a later call asks for one.
                     if is_near {

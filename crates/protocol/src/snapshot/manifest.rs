@@ -88,8 +88,8 @@ impl Stretch {
             self.entries.retain(|(name, _)| may_search && name.as_bytes() == position.0);
             (self.start, self.end) = (position.clone(), Some(position.next()));
         }
-        self.directory.veil(user);
-        self.entries.iter_mut().for_each(|(_, found)| found.veil(user));
+        self.directory.redact(user);
+        self.entries.iter_mut().for_each(|(_, found)| found.redact(user));
         Some(self)
     }
 }
@@ -128,8 +128,8 @@ pub struct CopiedPage {
 }
 
 impl Redact for CopiedPage {
-    fn veil(&mut self, user: &User) {
-        self.directory.veil(user);
-        self.entries.iter_mut().for_each(|(_, found)| found.veil(user));
+    fn redact(&mut self, user: &User) {
+        self.directory.redact(user);
+        self.entries.iter_mut().for_each(|(_, found)| found.redact(user));
     }
 }

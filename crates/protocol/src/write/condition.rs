@@ -25,7 +25,7 @@ pub enum Condition {
     SameFile(InodeNumber),
     /// [`Outdated`](crate::FsError::Outdated), if the operation would otherwise succeed.
     Dir(DirCondition),
-    /// If the file that is moved or linked is [cut short](crate::File::cut_short), it has this veiled id: the caller is still
+    /// If the file that is moved or linked is [cut short](crate::File::cut_short), it has this redacted id: the caller is still
     /// writing it. Without this condition no such file is moved or linked. [`CutShort`](crate::FsError::CutShort).
     OwnStream(FileId),
 }

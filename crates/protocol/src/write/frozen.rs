@@ -12,11 +12,11 @@ use super::{
 };
 use crate::block::WriteKey;
 use crate::codec::{Added, Required, Since, Unstored};
-use crate::heirs::Restoring;
 use crate::lease::{Lease, LockRequest};
 use crate::link::LinkSource;
 use crate::quota::{Charge, QuotaChange, Sources};
 use crate::snapshot::SnapshotOp;
+use crate::successors::Restoring;
 use crate::volume::Epoch;
 use crate::{
     FileId, InodeNumber, LeaseId, Place, Resolved, Time, User, VolumeId, XattrChange, Xattrs,
@@ -42,7 +42,7 @@ pub struct Mutate {
     #[serde(default, with = "Added::<4000>")]
     grant: Option<Box<Charge>>,
     #[serde(default, with = "Unstored::<5400>")]
-    leap: Option<u64>,
+    term_jump: Option<u64>,
     #[serde(default, with = "Unstored::<5701>")]
     spares_history: bool,
     #[serde(default, with = "Unstored::<6102>")]
@@ -187,7 +187,7 @@ impl From<Mutate> for super::Mutate {
             extras,
             copy_of,
             sources: old.sources,
-            leap: old.leap,
+            term_jump: old.term_jump,
             spares_history: old.spares_history,
             restores_newest: old.restores_newest,
             ..super::Mutate::new(old.id, old.user, op)
@@ -297,13 +297,13 @@ fn a_spooled_save_keeps_all_its_fields_and_then_needs_no_trailer() {
     file.moves = Some(Since::in_base(moves.clone()));
     let (at, file, onto, lock) = (at.clone(), file.clone(), *onto, lock.clone());
     let terms = Terms { conditions: vec![example()], pause: Some(LeaseId(3)), ..Terms::default() };
-    (old.terms, old.leap) = (Some(Since::in_base(Box::new(terms))), Some(9));
+    (old.terms, old.term_jump) = (Some(Since::in_base(Box::new(terms))), Some(9));
 
     let read: Mutate = codec::decode_message(&codec::encode_message(&old)).unwrap();
     let new = super::Mutate::from(read);
     assert_eq!(
-        (new.id, new.seen, new.not_after, new.leap),
-        (old.id, old.seen, old.not_after, old.leap)
+        (new.id, new.seen, new.not_after, new.term_jump),
+        (old.id, old.seen, old.not_after, old.term_jump)
     );
     let path = Condition::Path(old.detours[0].clone());
     assert_eq!(new.conditions, [path, Condition::Holds(*lock), Condition::Dir(example())]);

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Bulk, Condition, Detour, Extras, Mutate, Op, Receipt, RequestId};
-use crate::heirs::{Original, Restoring, Succession};
 use crate::quota::{Charge, Sources};
+use crate::successors::{Original, Restoring, Succession};
 use crate::{DirId, GroupId, Name, Resolved, ShardCount, Time, User};
 
 /// All that a replica needs to apply a [`Mutate`], whose fields of the same names these are. Only a leader makes one.
@@ -31,7 +31,7 @@ pub struct Mutation {
 pub struct Advice {
     pub seen: Time,
     pub sources: Sources,
-    pub leap: Option<u64>,
+    pub term_jump: Option<u64>,
     pub spares_history: bool,
     pub restores_newest: bool,
 }
@@ -53,7 +53,7 @@ impl Mutate {
             receipt,
             copy_of,
             sources,
-            leap,
+            term_jump,
             spares_history,
             restores_newest,
         } = self;
@@ -69,7 +69,7 @@ impl Mutate {
             restoring: copy_of.map(|original| Box::new(Restoring::CopyOf(*original, None))),
             grant: None,
         };
-        (mutation, Advice { seen, sources, leap, spares_history, restores_newest })
+        (mutation, Advice { seen, sources, term_jump, spares_history, restores_newest })
     }
 }
 
@@ -100,7 +100,7 @@ impl Mutation {
         self.restoring.as_ref()?.succession()
     }
 
-    /// The removed files or directories whose indirect heir it makes.
+    /// The removed files or directories whose indirect successor it makes.
     pub fn succeeded(&self) -> &[Original] {
         self.succession().map_or(&[], |it| &it.ended)
     }

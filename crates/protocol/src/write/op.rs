@@ -30,7 +30,7 @@ pub enum Op {
     ChangeFile {
         at: Place,
         change: Change,
-        /// A stream has ended on the version with this veiled id. That decides whether the file is
+        /// A stream has ended on the version with this redacted id. That decides whether the file is
         /// [cut short](crate::File::cut_short), unless it has been overwritten since. Nothing else changes.
         stream_end: Option<(FileId, StreamEnd)>,
     },

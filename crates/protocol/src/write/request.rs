@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Bulk, Change, Condition, Detour, Op, Outcome, RequestId};
-use crate::heirs::Original;
 use crate::quota::Sources;
+use crate::successors::Original;
 use crate::{GroupId, LeaseId, Resolved, ShardCount, Time, User, Xattrs, call};
 
 /// Applies an operation exactly once. It goes to the leader of [`Mutate::group`]; outside the primary,
@@ -36,13 +36,13 @@ pub struct Mutate {
     pub extras: Option<Box<Extras>>,
     /// The caller's name for its call, to be [kept](crate::receipts) with its directory.
     pub receipt: Option<Receipt>,
-    /// What it restores a copy of. The file that is saved, or the directory whose permissions are set, becomes its heir.
+    /// What it restores a copy of. The file that is saved, or the directory whose permissions are set, becomes its successor.
     pub copy_of: Option<Box<Original>>,
     /// What its restore reads from, if it saves a copy for one.
     pub sources: Sources,
-    /// The highest [leap](crate::node::Welcome::leap) that the client had heard of when it learnt what the request goes
-    /// by. If the deciding group has leapt since, the outcome is [`TooLate`](crate::FsError::TooLate).
-    pub leap: Option<u64>,
+    /// The highest [term jump](crate::node::Welcome::term_jump) that the client had heard of when it learnt what the request goes
+    /// by. If the deciding group's term has jumped since, the outcome is [`TooLate`](crate::FsError::TooLate).
+    pub term_jump: Option<u64>,
     /// Whether it is refused where it would fit in a quota only if history gave way.
     pub spares_history: bool,
     /// Whether the leader may restore a later removal of the name in place of the [last](Condition::LastRemoved) that the
@@ -67,7 +67,7 @@ impl Mutate {
             receipt: None,
             copy_of: None,
             sources: Sources::None,
-            leap: None,
+            term_jump: None,
             spares_history: false,
             restores_newest: false,
         }

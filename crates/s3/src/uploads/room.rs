@@ -112,7 +112,7 @@ impl Upload {
         let (dir, name) = self.target().await?;
         let found = self.root.lookup((dir, &name)).await.if_found()?;
         let object = found.and_then(|it| Object::of_file(&self.root, it));
-        let onto = object.as_ref().and_then(Object::file).map(|it| it.id.veiled());
+        let onto = object.as_ref().and_then(Object::file).map(|it| it.id.redacted());
         let is_completed = object.is_some_and(|it| it.upload.as_ref() == Some(&self.id));
         Ok((!is_completed).then_some(UnsavedAmount { dir, onto, amount }))
     }

@@ -38,7 +38,7 @@ const SHELF_LEDGERS: usize = 100;
 const MAX_CALLS_PER_LEDGER: usize = 2000;
 
 /// A file that cannot be read back for this long counts as lost.
-const AUDIT_PATIENCE: Duration = Duration::from_secs(300);
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(300);
 const AUDIT_PAUSE: Duration = Duration::from_secs(1);
 const PARALLEL_AUDITS: usize = 16;
 
@@ -202,7 +202,7 @@ impl Ledger {
     async fn close(&self, table: &Table) -> Result<()> {
         let _closed = self.open.write().await;
         let auditor = Hand { number: AUDITOR, mount: None, ..self.writer.clone() };
-        let end = Instant::now() + AUDIT_PATIENCE;
+        let end = Instant::now() + AUDIT_TIMEOUT;
         while !self.audit(&auditor).await && Instant::now() < end {
             sleep(AUDIT_PAUSE).await;
         }

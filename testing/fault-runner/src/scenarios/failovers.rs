@@ -23,7 +23,7 @@ const CLIENTS: usize = 8;
 const TOKENS_FOR_S: f64 = 2.0;
 
 /// Shorter than an election, so that what a paused leader leaves is seen before it is taken up.
-const STATUS_PATIENCE: Duration = Duration::from_millis(250);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Long enough for the moves that piled up to be worked off before the next death.
 const DEAD_FOR: Duration = Duration::from_millis(1500);
@@ -148,7 +148,7 @@ async fn look(client: &Client) -> ClusterStatus {
     let map = client.map();
     let ask = async |&id: &NodeId| {
         let peer = client.peers().node(id, &map.nodes[&id].address);
-        Some((id, peer.call_within(STATUS_PATIENCE, &Status).await.ok()?))
+        Some((id, peer.call_within(STATUS_TIMEOUT, &Status).await.ok()?))
     };
     let answers = join_all(map.sets(RegionId::FIRST).iter().flatten().map(ask)).await;
     let (diverged, storage) = Default::default();

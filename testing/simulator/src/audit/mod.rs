@@ -12,7 +12,7 @@ use tokio::time::sleep;
 pub use self::status::{NOTICE_TIME, until_loss_is_reported, until_status_is_ok, watch_status};
 use crate::archive::{Blocks, Saved};
 use crate::check::Violation;
-use crate::cluster::{Cluster, PATIENCE};
+use crate::cluster::{Cluster, TIMEOUT};
 
 /// The pause between two looks that each read every disk.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ pub async fn until_sound(cluster: &Cluster) -> Result<(), Violation> {
                 Err(format!("the check of region {region} ends in {found:?}"))
             }
         };
-        cluster.world.until(PATIENCE, is_sound).await?;
+        cluster.world.until(TIMEOUT, is_sound).await?;
     }
     Ok(())
 }
@@ -50,7 +50,7 @@ pub async fn until_dates_are_right(cluster: &Cluster) -> Result<(), Violation> {
         }
         Ok(())
     };
-    cluster.world.until(PATIENCE, is_right).await
+    cluster.world.until(TIMEOUT, is_right).await
 }
 
 /// Removes everything, and waits until no disk of any region holds a block. The history is left out
@@ -89,5 +89,5 @@ async fn until_none(
         sleep(LOOK_INTERVAL).await;
         Err(format!("space has not come back: region {region} still holds {block}"))
     };
-    cluster.world.until(PATIENCE, is_gone).await
+    cluster.world.until(TIMEOUT, is_gone).await
 }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use super::LOOK_INTERVAL;
 use crate::archive::{Archive, Saved};
 use crate::check::Violation;
-use crate::cluster::{Cluster, PATIENCE};
+use crate::cluster::{Cluster, TIMEOUT};
 
 /// How long `status` may take to learn of a loss. A disk counts as silent after two seconds, and the
 /// nodes have a second and a half to answer.
@@ -47,7 +47,7 @@ pub async fn until_loss_is_reported(cluster: &Cluster, file: &Saved) -> Result<(
         }
         Ok(())
     };
-    cluster.world.until(PATIENCE, is_truthful).await
+    cluster.world.until(TIMEOUT, is_truthful).await
 }
 
 /// Waits until `status` finds nothing wrong, as it must once all is mended.
@@ -60,7 +60,7 @@ pub async fn until_status_is_ok(cluster: &Cluster) -> Result<(), Violation> {
             Err(format!("status still says that {trouble}"))
         }
     };
-    cluster.world.until(PATIENCE, is_ok).await
+    cluster.world.until(TIMEOUT, is_ok).await
 }
 
 /// Why `tidewater status` would not say OK, if there is a reason.

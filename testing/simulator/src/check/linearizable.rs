@@ -13,7 +13,7 @@ use crate::history::{Answer, Listing, Op, Outcome, Record};
 use crate::model::Tree;
 
 /// A search that takes this long fails.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Later than every call.
 const END: i64 = i64::MAX - 1;
@@ -31,7 +31,7 @@ pub fn linearizable(history: &[Record]) -> Result<(), Violation> {
     match search.run() {
         CheckResult::Ok => Ok(()),
         CheckResult::Illegal => Err(Violation(format!("not linearizable:{}", search.explain()))),
-        CheckResult::Unknown => Err(Violation(format!("no order was found in {PATIENCE:?}"))),
+        CheckResult::Unknown => Err(Violation(format!("no order was found in {TIMEOUT:?}"))),
     }
 }
 
@@ -170,7 +170,7 @@ impl Search {
         if self.fits_in_order_of_return() {
             return CheckResult::Ok;
         }
-        porcupine_rs::check_operations_timeout(&self.0, PATIENCE)
+        porcupine_rs::check_operations_timeout(&self.0, TIMEOUT)
     }
 
     /// Tries the one order that a history without races has. The search would find it too, but it copies
@@ -188,7 +188,7 @@ impl Search {
 
     /// The tree after the order that got furthest, and the first call that this order left out.
     fn dead_end(&self) -> Option<(Tree, &Record)> {
-        let (_, info) = porcupine_rs::check_operations_info_timeout(&self.0, PATIENCE);
+        let (_, info) = porcupine_rs::check_operations_info_timeout(&self.0, TIMEOUT);
         let orders = info.partial_linearizations.into_iter().flatten();
         let order = orders.max_by_key(Vec::len).unwrap_or_default();
         let step = |state, &index: &usize| Reference::step(&state, &self.0[index].op).1;

@@ -3,7 +3,7 @@
 use tidewater_protocol::read::{List, Listed, Page, Scope, When};
 use tidewater_protocol::{DirId, NodeId, Resolved, Time, User};
 
-use super::{Cluster, PATIENCE};
+use super::{Cluster, TIMEOUT};
 use crate::check::Violation;
 
 impl Cluster {
@@ -36,7 +36,7 @@ impl Cluster {
             let answer = self.observer.call(node.machine.name(), &list).await;
             answer.map_err(|failure| format!("{} cannot list {dir}: {failure}", node.machine))
         };
-        let page = self.world.until(PATIENCE, ask).await?.value;
+        let page = self.world.until(TIMEOUT, ask).await?.value;
         page.map_err(|no| Violation(format!("{} says of directory {dir}: {no}", node.machine)))
     }
 }

@@ -6,7 +6,7 @@ use tidewater_client::{Client, Settings};
 use tidewater_net::Env;
 use tidewater_protocol::{DirId, NodeKind, RegionId, Role, ShardId, User};
 
-use super::{Cluster, PATIENCE};
+use super::{Cluster, TIMEOUT};
 use crate::check::Violation;
 use crate::drive::perform;
 use crate::history::{Answer, Kind, Listing, Op, Outcome, Record};
@@ -58,7 +58,7 @@ impl Cluster {
                 .map(|(_, it)| it.address.clone())
                 .collect(),
             user: User::ROOT,
-            timeout: PATIENCE,
+            timeout: TIMEOUT,
         };
         let connected = env.spawn_owned(Client::connect(env.clone(), settings)).await;
         let client = connected.map_err(|error| Violation(format!("{machine} got: {error}")))?;
@@ -85,9 +85,9 @@ impl Caller<'_> {
         record
     }
 
-    /// Makes a call for root, with all the patience that a cluster gets.
+    /// Makes a call for root, with all the time that a cluster gets.
     pub async fn call(&self, op: impl Into<Op>) -> Record {
-        self.call_as(User::ROOT, op.into(), PATIENCE).await
+        self.call_as(User::ROOT, op.into(), TIMEOUT).await
     }
 
     /// Makes a call that has to succeed.
@@ -104,7 +104,7 @@ impl Caller<'_> {
             }
             record => Ok(record),
         };
-        success(self.cluster.world.until(PATIENCE, is_taken).await?)
+        success(self.cluster.world.until(TIMEOUT, is_taken).await?)
     }
 
     /// Lists the whole tree.

@@ -33,7 +33,7 @@ use crate::history::{Outcome, Record};
 use crate::sim::{Detail, Files, Report, World};
 
 /// How long a cluster gets to do anything, once no fault is in its way.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// For how long after the last fault a region may still refuse writes, since its nodes have yet to
 /// hear from the primary again. They may have to give up a connection first, which takes two seconds.
@@ -156,7 +156,7 @@ impl Cluster {
         &self,
         condition: impl Fn(&Survey) -> Result<T, String>,
     ) -> Result<T, Violation> {
-        self.world.until(PATIENCE, async || condition(&self.survey().await)).await
+        self.world.until(TIMEOUT, async || condition(&self.survey().await)).await
     }
 
     /// Waits until the group has a leader that is running.
@@ -185,7 +185,7 @@ impl Cluster {
             let verdict = reply.map_err(|failure| format!("the map was not taken: {failure}"))?;
             verdict.map_err(|refusal| refusal.to_string())
         };
-        self.world.until(PATIENCE, offer).await?;
+        self.world.until(TIMEOUT, offer).await?;
         *self.map.lock() = map;
         Ok(())
     }
@@ -213,7 +213,7 @@ impl Cluster {
             }
             Ok(())
         };
-        self.world.until(PATIENCE, tell_all).await
+        self.world.until(TIMEOUT, tell_all).await
     }
 
     /// Waits until every node has all that any has now.
@@ -254,7 +254,7 @@ impl Cluster {
                 is_whole.then_some(()).ok_or_else(|| format!("region {region} has {health:?}"))
             };
             if map.nodes_in(region, NodeKind::Storage).next().is_some() {
-                self.world.until(PATIENCE, is_whole).await?;
+                self.world.until(TIMEOUT, is_whole).await?;
             }
         }
         Ok(())

@@ -11,9 +11,9 @@ use tidewater_protocol::{Call, ClusterMap, GroupId, NodeId, NodeKind, RegionId, 
 use crate::sim::{ABOVE_IT_ALL, World};
 
 /// A node that takes longer than this to say how it is counts as silent.
-const STATUS_PATIENCE: Duration = Duration::from_millis(100);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(100);
 
-const CALL_PATIENCE: Duration = Duration::from_secs(5);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Makes calls at any node, with an operator's credential.
 pub struct Observer {
@@ -35,7 +35,7 @@ impl Observer {
 
     /// Makes one call, once.
     pub async fn call<C: Call>(&self, address: &str, call: &C) -> Result<C::Reply, RpcError> {
-        self.peers.at(address).call_within(CALL_PATIENCE, call).await
+        self.peers.at(address).call_within(CALL_TIMEOUT, call).await
     }
 
     pub(super) async fn survey(&self, map: ClusterMap) -> Survey {
@@ -43,7 +43,7 @@ impl Observer {
         let asking = meta.map(|(&id, node)| async move {
             Some((
                 id,
-                self.peers.at(&node.address).call_within(STATUS_PATIENCE, &Status).await.ok()?,
+                self.peers.at(&node.address).call_within(STATUS_TIMEOUT, &Status).await.ok()?,
             ))
         });
         let nodes = join_all(asking).await.into_iter().flatten().collect();

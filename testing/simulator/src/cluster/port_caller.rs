@@ -13,7 +13,7 @@ use super::{Cluster, Node};
 use crate::check::Violation;
 
 /// Longer than any handler waits.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A machine of its own, with a ticket for one node. Its calls are not recorded.
 pub struct PortCaller {
@@ -56,7 +56,7 @@ impl PortCaller {
                 });
             };
             let batch = poll_fn(|context| self.socket.poll_receive(context, &mut take));
-            drop(timeout(PATIENCE, batch).await.map_err(|_| RpcError::Lost)?);
+            drop(timeout(TIMEOUT, batch).await.map_err(|_| RpcError::Lost)?);
         }
         result.expect("waited for")
     }

@@ -1,4 +1,4 @@
-//! The storage server and its keeper, on disks that are kept in memory.
+//! The storage server and its maintenance worker, on disks that are kept in memory.
 
 use std::sync::Arc;
 

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Ending, Line, Step, Way, add, check, read, set_up};
 use crate::check::Violation;
-use crate::cluster::{Caller, Cluster, PATIENCE};
+use crate::cluster::{Caller, Cluster, TIMEOUT};
 
 const TOP: &str = "/sharing";
 const CLIENTS: usize = 4;
@@ -42,7 +42,7 @@ pub async fn during(
     let game = Game {
         cluster,
         callers: try_join_all((0..CLIENTS).map(|client| cluster.caller(region(client)))).await?,
-        timeout: world.pick(&[Duration::from_millis(700), Duration::from_secs(3), PATIENCE]),
+        timeout: world.pick(&[Duration::from_millis(700), Duration::from_secs(3), TIMEOUT]),
         origin: Instant::now(),
         lines: Cell::new(0),
         wants_sleeper: Cell::new(world.chance(SLEEPER_SHARE)),
@@ -57,7 +57,7 @@ pub async fn during(
     try_join(rounds, async { events.await.map(|()| is_over.set(true)) }).await?;
     // A claim or a save whose client gave up may still arrive, and fill a directory again.
     let clear = async || game.callers[0].client.remove_all(TOP).await.map_err(|it| it.to_string());
-    world.until(PATIENCE, clear).await.map(drop)
+    world.until(TIMEOUT, clear).await.map(drop)
 }
 
 impl Game<'_> {
@@ -86,7 +86,7 @@ impl Game<'_> {
         let mut steps = steps.into_inner();
         sleep(Duration::from_millis(1)).await;
         for way in Way::ALL {
-            let last = self.read(0, dir, way, PATIENCE).await;
+            let last = self.read(0, dir, way, TIMEOUT).await;
             // Contents that were written in another region may not have come yet.
             if last.ending == Ending::Failed && self.cluster.shape.storage_nodes == 0 {
                 return Err(Violation(format!("this should have succeeded:\n  {last:?}")));

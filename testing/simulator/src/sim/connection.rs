@@ -18,7 +18,7 @@ use super::machine::Machine;
 use super::network::{Network, Trouble};
 use super::process::Process;
 
-/// For how many milliseconds a stalled batch is held up: often longer than a caller's patience.
+/// For how many milliseconds a stalled batch is held up: often longer than a caller's timeout.
 pub const STALL_MS: std::ops::Range<u64> = 200..5_000;
 
 /// Connections take turns on a narrow link with this much each. A batch that is no longer slips through.

@@ -182,15 +182,15 @@ impl World {
     /// Waits until `condition` has a value. Its error says what is still missing.
     pub async fn until<T>(
         &self,
-        patience: Duration,
+        timeout: Duration,
         mut condition: impl AsyncFnMut() -> Result<T, String>,
     ) -> Result<T, Violation> {
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + timeout;
         loop {
             match condition().await {
                 Ok(value) => return Ok(value),
                 Err(missing) if Instant::now() >= deadline => {
-                    return Err(Violation(format!("after {patience:?}, {missing}")));
+                    return Err(Violation(format!("after {timeout:?}, {missing}")));
                 }
                 Err(_) => sleep(POLL_INTERVAL).await,
             }

@@ -131,7 +131,7 @@ fn an_outage_of_the_primary_does_not_count_toward_retention_or_the_horizon() {
     });
 }
 
-/// To the nodes, that is the same as a leap of their monotonic clocks.
+/// To the nodes, that is the same as a jump of their monotonic clocks.
 #[test]
 fn nor_does_a_pause_of_every_node() {
     check(0..2, Shape { retention: 20 * SECOND, ..Shape::default() }, async |cluster| {
@@ -161,9 +161,9 @@ fn a_replica_set_that_was_down_beyond_the_horizon_takes_up_the_time_of_the_other
     });
 }
 
-/// The one way in which cluster time still leaps. The client's reading of the clock is fresh, and far behind.
+/// The one way in which cluster time still jumps. The client's reading of the clock is fresh, and far behind.
 #[test]
-fn a_client_that_met_only_the_set_that_was_behind_gets_over_the_leap() {
+fn a_client_that_met_only_the_set_that_was_behind_gets_over_the_jump() {
     check(0..2, Shape { sets: 2, shards: 2, ..Shape::default() }, async |cluster| {
         let [behind, ahead] = [0, 1].map(|shard| cluster.voters(ShardId(shard).into()));
         behind.iter().for_each(|node| node.machine.stop(Death::Kill));
@@ -176,21 +176,21 @@ fn a_client_that_met_only_the_set_that_was_behind_gets_over_the_leap() {
         cluster.until_caught_up().await?;
         // The sets share no group, so they meet only when one happens to ask the other for a map.
         for node in &behind {
-            let has_leapt = async || match cluster.observer.call(node.machine.name(), &Status).await
-            {
-                Ok(status) if status.clock.since(caller.client.now()) > HORIZON => Ok(()),
-                _ => Err("there was no leap".into()),
-            };
-            cluster.world.until(5 * SECOND, has_leapt).await?;
+            let has_jumped =
+                async || match cluster.observer.call(node.machine.name(), &Status).await {
+                    Ok(status) if status.clock.since(caller.client.now()) > HORIZON => Ok(()),
+                    _ => Err("there was no jump".into()),
+                };
+            cluster.world.until(5 * SECOND, has_jumped).await?;
         }
         let reckoned = caller.client.now();
         let saved = caller.client.put("/x", "1").await.map_err(violation)?.time;
-        assert!(saved.since(reckoned) > HORIZON, "there was no leap");
+        assert!(saved.since(reckoned) > HORIZON, "there was no jump");
         caller.client.remove("/x").await.map(drop).map_err(violation)
     });
 }
 
-fn check_retention_across_a_leap(restarts_afterwards: bool) {
+fn check_retention_across_a_jump(restarts_afterwards: bool) {
     let shape = Shape { sets: 2, shards: 2, retention: 100 * SECOND, ..Shape::default() };
     check(0..2, shape, async |cluster| {
         let [behind, ahead] = [0, 1].map(|shard| cluster.voters(ShardId(shard).into()));
@@ -219,13 +219,13 @@ fn check_retention_across_a_leap(restarts_afterwards: bool) {
 }
 
 #[test]
-fn a_file_that_the_set_removed_before_that_leap_is_kept_for_its_whole_retention() {
-    check_retention_across_a_leap(false);
+fn a_file_that_the_set_removed_before_that_jump_is_kept_for_its_whole_retention() {
+    check_retention_across_a_jump(false);
 }
 
 #[test]
-fn and_also_if_the_set_then_gets_a_leader_that_did_not_see_the_leap() {
-    check_retention_across_a_leap(true);
+fn and_also_if_the_set_then_gets_a_leader_that_did_not_see_the_jump() {
+    check_retention_across_a_jump(true);
 }
 
 #[test]

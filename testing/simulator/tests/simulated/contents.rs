@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_protocol::node::{FoundEmpty, Vouch};
 use tidewater_protocol::registry::StoragePolicy;
 use tidewater_protocol::{DirId, GroupId, NodeKind, RegionId, User};
-use tidewater_simulator::cluster::{Cluster, Node, PATIENCE, Shape};
+use tidewater_simulator::cluster::{Cluster, Node, Shape, TIMEOUT};
 use tidewater_simulator::history::{Data, Op, Outcome};
 use tidewater_simulator::sim::{Death, Harm, Route, Side, Trouble};
 use tokio::time::sleep;
@@ -214,7 +214,7 @@ fn a_file_whose_blocks_were_swept_while_its_writer_slept_is_not_saved() {
                     blocks if blocks.len() == count => Ok(()),
                     blocks => Err(format!("the blocks are {blocks:?}")),
                 };
-                cluster.world.until(PATIENCE, has_count).await.unwrap();
+                cluster.world.until(TIMEOUT, has_count).await.unwrap();
             }
             caller.machine.set_paused(false);
         };

@@ -62,9 +62,9 @@ fn cut_off(cluster: &Cluster) -> TroubleId {
     cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut)
 }
 
-/// Whether a new client can read the last write within `patience`. It must never be denied.
-async fn reads_within(cluster: &Cluster, patience: Duration) -> Result<bool, Violation> {
-    let deadline = Instant::now() + patience;
+/// Whether a new client can read the last write within `timeout`. It must never be denied.
+async fn reads_within(cluster: &Cluster, timeout: Duration) -> Result<bool, Violation> {
+    let deadline = Instant::now() + timeout;
     let Ok(caller) = timeout_at(deadline, cluster.caller(WEST)).await else { return Ok(false) };
     let read = caller?.call_as(User::ROOT, "stat /saved".into(), deadline - Instant::now()).await;
     match read.outcome {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_protocol::planted::Bug;
 use tidewater_protocol::{GroupId, User};
-use tidewater_simulator::cluster::{Node, PATIENCE, Shape};
+use tidewater_simulator::cluster::{Node, Shape, TIMEOUT};
 use tidewater_simulator::history::Outcome;
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 
@@ -120,7 +120,7 @@ fn emptying_each_voter_once_the_last_is_up_loses_nothing() {
                 let behind = said.catching_up(node.id, &status.map);
                 behind.is_empty().then_some(()).ok_or(format!("catching up: {behind:?}"))
             };
-            cluster.world.until(PATIENCE, is_up).await?;
+            cluster.world.until(TIMEOUT, is_up).await?;
         }
         caller.script(&["get /10", "get /1499"]).await
     });

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join;
 use tidewater_protocol::{FsError, Method};
 use tidewater_simulator::check::{Violation, linearizable};
-use tidewater_simulator::cluster::{Caller, Cluster, PATIENCE, Shape};
+use tidewater_simulator::cluster::{Caller, Cluster, Shape, TIMEOUT};
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tidewater_simulator::seed::Load;
 use tidewater_simulator::sim::{Detail, Route, Side, Trouble, World};
@@ -120,7 +120,7 @@ fn random_calls_through_links_are_linearizable_and_so_are_whole_listings() {
             // A tree's listing is a snapshot, which only a timeline checks.
             mix.weights.retain(|&(verb, _)| verb != Verb::ListTree);
             mix.weights.extend([(Verb::Symlink, 8), (Verb::List, 4)]);
-            let load = Load { mix, clients: 5, think_ms: 20, timeout: PATIENCE };
+            let load = Load { mix, clients: 5, think_ms: 20, timeout: TIMEOUT };
             let faults = [Fault::Kill, Fault::Pause, Fault::PauseClient, Fault::Lag, Fault::Noise];
             let shape = Shape::draw(&world);
             let cluster = Cluster::found(world, shape).await?;

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use tidewater_protocol::User;
-use tidewater_simulator::cluster::{Cluster, PATIENCE, Shape};
+use tidewater_simulator::cluster::{Cluster, Shape, TIMEOUT};
 use tidewater_simulator::history::Op;
 use tidewater_simulator::model::Tree;
 use tidewater_simulator::workload::{Mix, Workload};
@@ -42,7 +42,7 @@ proptest! {
             let (caller, mut model) = (cluster.caller(EAST).await?, Tree::default());
             for (user, op) in calls {
                 let expected = model.apply(&user, &op);
-                let record = caller.call_as(user, op, PATIENCE).await;
+                let record = caller.call_as(user, op, TIMEOUT).await;
                 assert_eq!(record.result(), Some(&expected), "{record}");
             }
             Ok(())

@@ -81,7 +81,7 @@ async fn both_ways<C: Call, T: PartialEq + Debug>(
 }
 
 #[test]
-fn permissions_and_veils_are_the_same_as_over_a_connection() {
+fn permissions_and_redaction_are_the_same_as_over_a_connection() {
     check(0..4, Shape { regions: 2, ..Shape::default() }, async |cluster| {
         let writer = cluster.caller(EAST).await?;
         writer.script(&["mkdir /a", "mkdir /a/b", "put /a/b/open 1", "put /a/b/secret 2"]).await?;
@@ -106,16 +106,16 @@ fn permissions_and_veils_are_the_same_as_over_a_connection() {
                     },
                 };
                 let walked = root.call(&by_path(&User::ROOT)).await.unwrap();
-                let (dir, unveiled) = (walked.dirs.value[1], walked.answer.unwrap());
-                let earlier = *earlier.get_or_insert(unveiled.time);
+                let (dir, unredacted) = (walked.dirs.value[1], walked.answer.unwrap());
+                let earlier = *earlier.get_or_insert(unredacted.time);
                 assert_eq!(alice.call(&by_path(&User::ROOT)).await, Err(RpcError::Forbidden));
 
-                let mut veiled = unveiled.value.unwrap();
-                veiled.veil_anyway(&ALICE);
+                let mut redacted = unredacted.value.unwrap();
+                redacted.redact_anyway(&ALICE);
                 let found =
                     both_ways(&mut alice, &by_path(&ALICE), |it| it.answer.map(|it| it.value))
                         .await;
-                assert_eq!(found, Ok((!is_closed).then(|| Ok(veiled.clone()))));
+                assert_eq!(found, Ok((!is_closed).then(|| Ok(redacted.clone()))));
                 for when in [LATEST, When::At(earlier)] {
                     let scope = scope(&ALICE, when, dir);
                     let lookup =
@@ -123,7 +123,7 @@ fn permissions_and_veils_are_the_same_as_over_a_connection() {
                     let found = both_ways(&mut alice, &lookup, |it| it.value).await.unwrap();
                     assert_eq!(
                         found,
-                        if is_closed { Err(FsError::AccessDenied) } else { Ok(veiled.clone()) }
+                        if is_closed { Err(FsError::AccessDenied) } else { Ok(redacted.clone()) }
                     );
                     let list = List { scope: scope.clone(), after: None, limit: 10 };
                     let page = both_ways(&mut alice, &list, |it| it.value).await.unwrap();

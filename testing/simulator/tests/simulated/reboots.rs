@@ -10,7 +10,7 @@ use tidewater_protocol::transition::GoAlone;
 use tidewater_protocol::witness::{Milestones, TellWitness, Testimony};
 use tidewater_protocol::{GroupId, NodeId, NodeKind, Role, ShardId, User};
 use tidewater_simulator::check::Violation;
-use tidewater_simulator::cluster::{Caller, Cluster, Node, PATIENCE, Shape, add_node};
+use tidewater_simulator::cluster::{Caller, Cluster, Node, Shape, TIMEOUT, add_node};
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tidewater_simulator::history::Outcome;
 use tidewater_simulator::seed::Load;
@@ -553,7 +553,7 @@ fn every_promise_holds_with_an_operator_who_vouches_readily() {
                 }
             }
         };
-        let load = Load { mix: Mix::default(), clients: 4, think_ms: 100, timeout: PATIENCE };
+        let load = Load { mix: Mix::default(), clients: 4, think_ms: 100, timeout: TIMEOUT };
         let nemesis = Nemesis::new(cluster);
         tokio::select! {
             biased;

@@ -8,9 +8,7 @@ use tidewater_protocol::node::Status;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{Method, NodeKind, RegionId, ShardId};
 use tidewater_simulator::check::Violation;
-use tidewater_simulator::cluster::{
-    Caller, Cluster, Node, PATIENCE, REFUSALS_END, Shape, add_node,
-};
+use tidewater_simulator::cluster::{Caller, Cluster, Node, REFUSALS_END, Shape, TIMEOUT, add_node};
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tidewater_simulator::history::{Listing, Outcome};
 use tidewater_simulator::sim::{Death, Detail, Report, Route, Side, Trouble, World};
@@ -216,7 +214,7 @@ fn without_the_primary_reads_outlive_one_local_node_and_a_restart_of_all() {
             nodes.iter().for_each(|node| node.machine.stop(death));
             nodes.iter().for_each(Node::start);
             goes_on().await?;
-            assert!(cluster.world.now() < PATIENCE / 4, "the reads waited for the primary");
+            assert!(cluster.world.now() < TIMEOUT / 4, "the reads waited for the primary");
             cluster.world.mend(cut);
             Ok(())
         });
@@ -277,7 +275,7 @@ fn a_region_that_is_cut_off_while_it_moves_to_other_nodes_goes_on_reading() {
                     let held = status.map_or(0, |status| status.replicas.len());
                     (held == map.shards.groups().count()).then_some(()).ok_or("copying".into())
                 };
-                world.until(PATIENCE, has_all).await?;
+                world.until(TIMEOUT, has_all).await?;
             }
             sleep(Duration::from_millis(500)).await;
             let region = &mut map.regions[usize::from(WEST.0)];

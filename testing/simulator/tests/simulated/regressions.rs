@@ -7,7 +7,7 @@ use tidewater_protocol::read::{ListRemoved, Scope, When};
 use tidewater_protocol::write::{Change, SetTime};
 use tidewater_protocol::{DirId, FsError, GroupId, NodeKind, Resolved, ShardId, User};
 use tidewater_simulator::check::Violation;
-use tidewater_simulator::cluster::{Cluster, Node, PATIENCE, Shape, add_node};
+use tidewater_simulator::cluster::{Cluster, Node, Shape, TIMEOUT, add_node};
 use tidewater_simulator::history::{Op, Outcome};
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 use tokio::time::sleep;
@@ -101,7 +101,7 @@ fn an_idle_shard_does_not_answer_as_of_a_time_when_the_path_was_closed() {
         caller.must("put /a/b/x 1").await?;
         caller.must(chmod("/a", 0o700)).await?;
         let opened = caller.call(chmod("/a", 0o755)).await;
-        let read = caller.call_as(ALICE, "get /a/b/x".into(), PATIENCE).await;
+        let read = caller.call_as(ALICE, "get /a/b/x".into(), TIMEOUT).await;
         assert!(read.time() >= opened.time(), "{read}");
         Ok(())
     });
@@ -112,7 +112,7 @@ fn a_move_says_first_that_its_source_cannot_be_searched() {
     check(0..1, Shape::default(), async |cluster| {
         let caller = cluster.caller(EAST).await?;
         caller.must(Op::MakeDir { path: "/a".into(), mode: 0o700 }).await?;
-        let moved = caller.call_as(ALICE, "mv /a/x /missing/x".into(), PATIENCE).await;
+        let moved = caller.call_as(ALICE, "mv /a/x /missing/x".into(), TIMEOUT).await;
         assert_eq!(moved.result(), Some(&Err(FsError::AccessDenied)));
         Ok(())
     });
@@ -181,7 +181,7 @@ fn wrong_clocks_in_one_replica_set_fail_no_write_in_either() {
 }
 
 #[test]
-fn a_leap_of_all_clocks_does_not_fail_the_next_write() {
+fn a_jump_of_all_clocks_does_not_fail_the_next_write() {
     check(0..1, Shape::default(), async |cluster| {
         let caller = cluster.caller(EAST).await?;
         cluster.world.machines().iter().for_each(|machine| machine.set_clock_error(HOUR_NS));

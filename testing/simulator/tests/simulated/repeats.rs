@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_protocol::write::{HORIZON, Mutate, Op, Outcome, RequestId};
 use tidewater_protocol::{ClientId, GroupId, Name, Place, Resolved, RpcError, ShardId, User};
 use tidewater_simulator::check::Violation;
-use tidewater_simulator::cluster::{Caller, Cluster, Node, PATIENCE, Shape};
+use tidewater_simulator::cluster::{Caller, Cluster, Node, Shape, TIMEOUT};
 use tidewater_simulator::sim::{Death, Detail, World};
 use tokio::time::sleep;
 
@@ -70,7 +70,7 @@ async fn send(
             reply => Ok(reply),
         }
     };
-    cluster.world.until(PATIENCE, attempt).await
+    cluster.world.until(TIMEOUT, attempt).await
 }
 
 impl Undone<'_> {

@@ -3,7 +3,7 @@
 use futures::future::try_join;
 use tidewater_protocol::planted::Bug;
 use tidewater_protocol::{GroupId, ShardId};
-use tidewater_simulator::cluster::{PATIENCE, Shape};
+use tidewater_simulator::cluster::{Shape, TIMEOUT};
 use tidewater_simulator::history::Op;
 use tidewater_simulator::sim::{Route, Side, Trouble};
 
@@ -36,10 +36,10 @@ fn outgrow(breaking: Op, growing: fn(&str) -> String) {
             };
             let name = (0..).map(|number| format!("new{number}")).find(lands_well).unwrap();
             let path = format!("/a/in/{name}");
-            let list = || grower.call_as(ALICE, format!("ls {path}").into(), PATIENCE);
+            let list = || grower.call_as(ALICE, format!("ls {path}").into(), TIMEOUT);
             // Both learn the way to the parent now. Later a lookup would wait for the held-up vote.
             grower.must("ls /a/in").await?;
-            grower.call_as(ALICE, "ls /a/in".into(), PATIENCE).await;
+            grower.call_as(ALICE, "ls /a/in".into(), TIMEOUT).await;
             if regions > 1 {
                 let remote = cluster.caller(WEST).await?;
                 grower.script(&WARM_UP).await?;

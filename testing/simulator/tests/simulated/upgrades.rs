@@ -13,7 +13,7 @@ use tidewater_protocol::node::{BadMap, SetMap, Welcome};
 use tidewater_protocol::upgrade::{MarkLevel, Release};
 use tidewater_protocol::{ClusterMap, GroupId, NodeKind, Role, User, codec};
 use tidewater_simulator::check::Violation;
-use tidewater_simulator::cluster::{Cluster, Node, PATIENCE, Shape};
+use tidewater_simulator::cluster::{Cluster, Node, Shape, TIMEOUT};
 use tidewater_simulator::sim::{Death, Files, Machine};
 use tidewater_simulator::workload::{Mix, Workload};
 use tokio::time::{sleep, timeout};
@@ -73,7 +73,7 @@ async fn marked_servers(cluster: &Cluster) -> Result<usize, Violation> {
         let marked = all.values().filter(|it| it.marked == NEW).count();
         (all.len() == map.nodes.len()).then_some(marked).ok_or(format!("only {all:?} answer"))
     };
-    cluster.world.until(PATIENCE, ask).await
+    cluster.world.until(TIMEOUT, ask).await
 }
 
 /// Starts the old release on a node that is not running, and waits until that has given up.
@@ -82,7 +82,7 @@ async fn refuses_old(cluster: &Cluster, node: &Node) -> Result<(), Violation> {
     node.install(release(OLD));
     node.start();
     let has_stopped = async || (!node.machine.is_running()).then_some(()).ok_or("it runs".into());
-    cluster.world.until(PATIENCE, has_stopped).await?;
+    cluster.world.until(TIMEOUT, has_stopped).await?;
     node.allow_giving_up(false);
     Ok(())
 }
@@ -96,7 +96,7 @@ fn servers_go_forward_back_and_forward_under_load_and_every_call_is_answered() {
             let caller = cluster.caller(region).await?;
             while !is_over.get() {
                 let (user, op) = workload.borrow_mut().draw();
-                let call = caller.call_as(user, op, PATIENCE).await;
+                let call = caller.call_as(user, op, TIMEOUT).await;
                 assert!(call.result().is_some(), "{call}");
                 if call.is_applied() {
                     workload.borrow_mut().applied(&call.user, &call.op);

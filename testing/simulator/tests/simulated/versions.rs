@@ -241,23 +241,26 @@ fn what_is_appended_after_a_file_was_closed_to_a_user_stays_closed() {
         save(east, "/a/log", Onto::Append(None), ", and a secret").await?;
 
         assert_no(file_of(&alice.at(while_open)).await, FsError::AccessDenied);
-        let veiled = file_of(&alice).await?.tail.unwrap();
+        let redacted = file_of(&alice).await?.tail.unwrap();
         let ends = async |tail: Tail| {
             let call = GetExtents { tail, offset: 0, seen: alice.seen() };
             let page = alice.call_replica(tail.id.home().into(), &call).await.unwrap();
             page.map(|page| page.last().unwrap().0)
         };
         assert_eq!(ends(earlier).await, Ok(earlier.len));
-        for len in [veiled.len, u64::MAX] {
+        for len in [redacted.len, u64::MAX] {
             assert_eq!(ends(Tail { len, ..earlier }).await, Err(FsError::NotFound));
-            assert_eq!(ends(Tail { len, id: earlier.id, ..veiled }).await, Err(FsError::NotFound));
+            assert_eq!(
+                ends(Tail { len, id: earlier.id, ..redacted }).await,
+                Err(FsError::NotFound)
+            );
         }
         let newest = async |tail: Tail| {
             let call = GetTailAt { tail, time: east.seen(), max_len: u64::MAX, seen: east.seen() };
             alice.call_replica(tail.id.home().into(), &call).await.unwrap()
         };
         assert_eq!(newest(earlier).await, Ok(Some(earlier)));
-        assert_eq!(newest(Tail { id: earlier.id, ..veiled }).await, Err(FsError::NotFound));
+        assert_eq!(newest(Tail { id: earlier.id, ..redacted }).await, Err(FsError::NotFound));
         Ok(())
     });
 }

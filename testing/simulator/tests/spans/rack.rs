@@ -1,4 +1,4 @@
-//! Storage nodes with one disk each, and no registry or keeper to mend what a test breaks.
+//! Storage nodes with one disk each, and no registry or maintenance worker to mend what a test breaks.
 
 use std::sync::Arc;
 use std::time::Duration;

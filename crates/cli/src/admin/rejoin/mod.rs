@@ -19,7 +19,7 @@ use tidewater_protocol::{RegionId, RegionState, Time};
 use self::changes::{Change, Histories};
 use self::export::Export;
 use self::manifest::Manifest;
-use super::{CALL_PATIENCE, Cluster, region_named, update_files, wait};
+use super::{CALL_TIMEOUT, Cluster, region_named, update_files, wait};
 use crate::exit::Exit;
 use crate::output::{self, count};
 use crate::times::rfc3339;
@@ -92,13 +92,13 @@ impl Rejoin {
         }
         wait(async || {
             // The survivors do not answer while their primary changes.
-            _ = cluster.client.with_timeout(CALL_PATIENCE).refresh_map().await;
+            _ = cluster.client.with_timeout(CALL_TIMEOUT).refresh_map().await;
             let map = cluster.client.map();
             if !map.region_state(region).takes_part() {
                 bail!(Exit::no(format!("{name} has been given up again meanwhile")));
             }
             let synced = async {
-                let client = connect(CALL_PATIENCE).await?;
+                let client = connect(CALL_TIMEOUT).await?;
                 client.sync().await.map(|_| client.map())
             };
             // A region that has yet to hear of it is in step with its own history.

@@ -92,7 +92,7 @@ fn what_was_hidden_stays_so(opens: impl AsyncFn(&Client)) {
 
             let removed = mallory.removed(dir).await;
             let [(_, only, _, Listed::File(file))] = &removed[..] else { panic!("{removed:?}") };
-            assert_eq!((only, file.id), (&name("h"), h.veiled()));
+            assert_eq!((only, file.id), (&name("h"), h.redacted()));
 
             let from = Removed { dir, name: name("f"), until: f_until };
             let restore = Op::Restore { from, to: place(dir, "f"), replace: true };

@@ -46,7 +46,7 @@ impl Mallory {
 
     /// Asks again while the node is not ready, as a client would.
     pub async fn ask<C: tidewater_protocol::Call>(&self, call: &C) -> Result<C::Reply, RpcError> {
-        let deadline = std::time::Instant::now() + PATIENCE;
+        let deadline = std::time::Instant::now() + TIMEOUT;
         loop {
             match self.node.call(call).await {
                 Err(failure) if failure.is_transient() && std::time::Instant::now() < deadline => {
@@ -133,7 +133,7 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
             // It is still one file to her, and she may do with it what its permissions say.
             let stat = mallory.client.stat("/a/long").await.unwrap();
             let inode = stat.inode().unwrap();
-            assert_eq!(stat.id, Id::File(ids[0].veiled()));
+            assert_eq!(stat.id, Id::File(ids[0].redacted()));
             assert_ne!(inode, InodeNumber::of(ids[0]), "it would confirm a guess at the id");
             let touch = Change { mtime: Some(SetTime::Now), ..Change::default() };
             mallory.client.change_file("/a/long", inode, touch).await.unwrap();
@@ -147,7 +147,7 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
             let masked = ids[0].masked(inode);
             assert!(listed.iter().any(|it| matches!(it.1, Listed::File(it) if it.id == masked)));
             assert_eq!(mallory.client.stat("/a/long").await.unwrap().id, Id::File(masked));
-            assert_ne!(masked, ids[0].veiled());
+            assert_ne!(masked, ids[0].redacted());
             alice.chmod("/a/long", 0o622).await.unwrap();
         });
     }

@@ -35,12 +35,12 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
-use crate::harness::{Cluster, PATIENCE, PROGRAM, search_path};
+use crate::harness::{Cluster, PROGRAM, TIMEOUT, search_path};
 
 const ONE_REGION: &str = "--regions 1 --storage-nodes 6 --shards 8";
 
 /// Some scripts make a hundred thousand calls, one after another.
-const SCRIPT_PATIENCE: Duration = Duration::from_secs(900);
+const SCRIPT_TIMEOUT: Duration = Duration::from_secs(900);
 
 /// What every shell script begins with.
 const SHELL_PRELUDE: &str = r#"
@@ -132,7 +132,7 @@ impl Machine {
         command.env("PATH", search_path()).env("LC_ALL", "C").env("TIDEWATER", PROGRAM);
         command.env("TIDEWATER_CLUSTER", self.cluster.dev.deployment().cluster_file());
         let mut child = command.stdin(Stdio::null()).stdout(log()).stderr(log()).spawn().unwrap();
-        let status = wait(&mut child, SCRIPT_PATIENCE);
+        let status = wait(&mut child, SCRIPT_TIMEOUT);
         let _ = kill_process_group(Pid::from_child(&child), Signal::KILL);
         let output = String::from_utf8_lossy(&fs::read(output.path()).unwrap()).into_owned();
         assert!(status.is_some_and(|status| status.success()), "{status:?}\n{output}");
@@ -145,7 +145,7 @@ impl Mount {
         if self.process.try_wait().unwrap().is_none() {
             kill_process(Pid::from_child(&self.process), signal).unwrap();
         }
-        wait(&mut self.process, PATIENCE)
+        wait(&mut self.process, TIMEOUT)
     }
 
     fn is_mounted(&self) -> bool {
@@ -164,8 +164,8 @@ impl Drop for Mount {
     }
 }
 
-fn wait(child: &mut Child, patience: Duration) -> Option<ExitStatus> {
-    let deadline = Instant::now() + patience;
+fn wait(child: &mut Child, timeout: Duration) -> Option<ExitStatus> {
+    let deadline = Instant::now() + timeout;
     while child.try_wait().unwrap().is_none() && Instant::now() < deadline {
         std::thread::sleep(Duration::from_millis(10));
     }

@@ -38,7 +38,7 @@ const LABEL_BYTES: usize = 4 + 8 + 32 + 4;
 const HEAD_AT: u64 = 64;
 
 /// The lock is held for microseconds. A process that has it for this long has been stopped.
-const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_POLL: Duration = Duration::from_micros(50);
 
 /// A place in the log, counted from its beginning over all laps.
@@ -163,7 +163,7 @@ impl Ring {
     }
 
     fn locked<T>(&self, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        let (end, _thread) = (Instant::now() + LOCK_PATIENCE, self.threads.lock());
+        let (end, _thread) = (Instant::now() + LOCK_TIMEOUT, self.threads.lock());
         while let Err(error) = self.file.try_lock().map_err(io::Error::from) {
             if error.kind() != ErrorKind::WouldBlock || Instant::now() > end {
                 return Err(error);

@@ -66,8 +66,8 @@ impl Seals {
         self.motions.want(time);
     }
 
-    pub fn handle_pulse(&mut self) {
-        self.motions.handle_pulse();
+    pub fn handle_tick(&mut self) {
+        self.motions.handle_tick();
     }
 
     /// Must follow every change to `replica`, before the turn ends.
@@ -138,7 +138,7 @@ impl<M: Machine> Node<M> {
                 other => unreachable!("{other:?} is not about seals"),
             }
         }
-        let (carried, moved) = self.seals.motions.poll(&self.cx.shared.clock, self.cx.pulse);
+        let (carried, moved) = self.seals.motions.poll(&self.cx.shared.clock, self.cx.tick);
         if !carried.is_empty() {
             // A learner has no use for a seal that comes ahead of its entries.
             self.feeding.handle_seal(self.cx.shared.clock.uptime());

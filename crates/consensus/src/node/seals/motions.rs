@@ -10,7 +10,7 @@ use crate::replica::{Lead, Summary};
 use crate::{Clock, Placement};
 
 /// A leader repeats its motion after this long.
-const REPEAT_PULSES: u64 = 4;
+const REPEAT_TICKS: u64 = 4;
 
 #[derive(Default)]
 pub struct Motions {
@@ -55,7 +55,7 @@ impl Motions {
         (self.wanted, self.has_news) = (self.wanted.max(time), true);
     }
 
-    pub fn handle_pulse(&mut self) {
+    pub fn handle_tick(&mut self) {
         self.has_news = true;
     }
 
@@ -93,7 +93,7 @@ impl Motions {
     }
 
     /// The motions that have been carried, and those that the voters must now be sent.
-    pub fn poll(&mut self, clock: &Clock, pulse: u64) -> (Vec<Batch>, Vec<Batch>) {
+    pub fn poll(&mut self, clock: &Clock, tick: u64) -> (Vec<Batch>, Vec<Batch>) {
         let (mut carried, mut moved, mut closed) = (Vec::new(), Vec::new(), None);
         if !std::mem::take(&mut self.has_news) {
             return (carried, moved);
@@ -113,11 +113,11 @@ impl Motions {
                     clock.observe(time.next());
                     time
                 });
-                leader.motion = Some(Motion { time, after: leader.lead.last, repeat_at: pulse });
+                leader.motion = Some(Motion { time, after: leader.lead.last, repeat_at: tick });
                 leader.upheld_by.clear();
             }
-            if let Some(motion) = leader.motion.as_mut().filter(|it| it.repeat_at <= pulse) {
-                motion.repeat_at = pulse + REPEAT_PULSES;
+            if let Some(motion) = leader.motion.as_mut().filter(|it| it.repeat_at <= tick) {
+                motion.repeat_at = tick + REPEAT_TICKS;
                 add(&mut moved, leader.group, &leader.members, motion);
             }
         }

@@ -8,7 +8,7 @@ use tidewater_protocol::write::Removed;
 use tidewater_protocol::{Entry, FileId, Time};
 
 use crate::shard::history::{self, Ending};
-use crate::shard::{dirs, heirs};
+use crate::shard::{dirs, successors};
 
 /// The most rows that are read at once. A shard is read under its lock.
 const MAX_ROWS: usize = 1024;
@@ -33,9 +33,9 @@ pub struct Stage {
     pub uid: u32,
     /// What has become of it.
     pub fate: Fate,
-    /// Where the lineages of its heirs begin, other than one that this lineage goes on in.
+    /// Where the lineages of its successors begin, other than one that this lineage goes on in.
     #[serde(default, with = "Added::<5608>")]
-    pub heirs: Vec<Removed>,
+    pub successors: Vec<Removed>,
     /// Whether the name was free before it.
     #[serde(default, with = "Added::<5609>")]
     pub is_after_gap: bool,
@@ -46,7 +46,7 @@ impl Stage {
     fn of(found: &Found, last: Time, until: Time, fate: Fate) -> Option<Stage> {
         let Entry::File(file) = &found.entry else { return None };
         let (uid, is_after_gap) = (file.access.uid, found.since > last);
-        Some(Stage { until, file: file.id, uid, fate, heirs: Vec::new(), is_after_gap })
+        Some(Stage { until, file: file.id, uid, fate, successors: Vec::new(), is_after_gap })
     }
 
     /// Whether a `chown` of this hands over the stage before it too. Another user's file that takes a name does not.
@@ -90,21 +90,21 @@ pub fn lineage(state: &dyn State, from: &Removed) -> Result<Lineage, KvError> {
         };
         let stage = Stage::of(&past.found, last, until, fate).filter(|it| goes_on(&stages, it));
         let Some(stage) = stage else { return Ok(Lineage { stages, next: None }) };
-        let heirs = heirs::of(state, dir, &name, &past)?.into_iter();
-        let mut heirs: Vec<_> =
-            heirs.map(|it| Removed { dir: it.dir, name: it.name, until: it.time }).collect();
+        let successors = successors::of(state, dir, &name, &past)?.into_iter();
+        let mut successors: Vec<_> =
+            successors.map(|it| Removed { dir: it.dir, name: it.name, until: it.time }).collect();
         let stays = past.ending == Ending::LivesOn || past.replaced_by.is_some();
         let next = match past.ending {
             _ if stays => Some(Removed { dir, name, until }),
             Ending::MovedTo(dir, name) => Some(Removed { dir, name, until }),
             Ending::Restored(time) => {
-                let elsewhere = heirs.iter().find(|it| it.until == time).cloned();
+                let elsewhere = successors.iter().find(|it| it.until == time).cloned();
                 elsewhere.or(Some(Removed { dir, name, until: time }))
             }
             _ => None,
         };
-        heirs.retain(|it| Some(it) != next.as_ref());
-        stages.push(Stage { heirs, ..stage });
+        successors.retain(|it| Some(it) != next.as_ref());
+        stages.push(Stage { successors, ..stage });
         last = until;
         if stages.len() == MAX_ROWS || (next.is_some() && !stays) {
             return Ok(Lineage { stages, next });

@@ -35,7 +35,7 @@ const SORTED_PACKETS: usize = 512;
 const MAX_ROUND_CALLS: usize = 512;
 
 /// In a crowd a call waits this many times as long before it is handed over, since handlers take their time from consensus.
-const CROWDED_PATIENCE_FACTOR: u32 = 10;
+const CROWDED_TIMEOUT_FACTOR: u32 = 10;
 
 /// Further calls wait in their handlers, where each user has a budget. This is over 100 ms of a crowd's calls to one thread.
 const MAX_WAITING_CALLS: usize = 8192;
@@ -357,7 +357,7 @@ impl<F: FastPath> Round<F> {
             unsealed.take_if(|it| !it.is(to)).inspect(|it| self.outgoing.seal(it));
             let (waited, reply) =
                 (self.now - *began, self.outgoing.reply(to, arrival.id, arrival.is_repeat));
-            let waited = if to.is_crowded { waited / CROWDED_PATIENCE_FACTOR } else { waited };
+            let waited = if to.is_crowded { waited / CROWDED_TIMEOUT_FACTOR } else { waited };
             let is_costly = || Method::from_number(arrival.method).is_some_and(Method::is_costly);
             let polled = match self.intake.has_had_its_share(to.uid) && is_costly() {
                 true => Ok(Progress::LeftToHandler),

@@ -12,7 +12,7 @@ use super::{OUTAGE, Outage};
 use crate::archive::{Blocks, Saved};
 use crate::audit;
 use crate::check::Violation;
-use crate::cluster::PATIENCE;
+use crate::cluster::TIMEOUT;
 use crate::faults::clocks::YEAR_NS;
 use crate::faults::{Nemesis, Struck};
 use crate::history::Op;
@@ -219,6 +219,6 @@ impl Nemesis<'_> {
             let unfinished = || format!("the repair of region {region} has not ended: {health:?}");
             (health.degraded_volumes == 0).then_some(()).ok_or_else(unfinished)
         };
-        self.world.until(PATIENCE, is_rebuilt).await
+        self.world.until(TIMEOUT, is_rebuilt).await
     }
 }

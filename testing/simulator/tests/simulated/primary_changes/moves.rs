@@ -27,8 +27,8 @@ fn the_primary_goes_round_all_regions_under_load_and_no_call_fails_or_waits_for_
             }
             let survey = cluster.survey().await;
             assert!(
-                survey.replicas(GroupId::Coordinator).all(|it| it.log.leap == (0, 0)),
-                "a leap starts a pass"
+                survey.replicas(GroupId::Coordinator).all(|it| it.log.term_jump == (0, 0)),
+                "a term jump starts a pass"
             );
             Ok(())
         });

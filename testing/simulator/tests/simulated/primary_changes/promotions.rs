@@ -227,13 +227,13 @@ fn a_region_that_was_being_retired_can_take_over() {
         map.regions[usize::from(WEST.0)].state = RegionState::Retiring;
         cluster.set_map(map).await?;
         sleep(2 * SECOND).await;
-        let heir = if cluster.world.seed() % 2 == 0 { NORTH } else { WEST };
-        let cut = cut_off(cluster, heir);
+        let successor = if cluster.world.seed() % 2 == 0 { NORTH } else { WEST };
+        let cut = cut_off(cluster, successor);
         cluster.caller(EAST).await?.must("mkdir /late").await?;
         sleep(SECOND).await;
         power_off(cluster, EAST);
         cluster.world.mend(cut);
-        promote(cluster, without_east(heir)).await?;
+        promote(cluster, without_east(successor)).await?;
         assert_eq!(cluster.map().region_state(WEST), RegionState::Active);
         Ok(())
     });

@@ -12,7 +12,7 @@ from model import World, outcomes
 
 STEPS = 120
 SEEDS_AT_ONCE = min(16, 2 * os.cpu_count())
-PATIENCE = 180
+TIMEOUT = 180
 NAMES = ["f", "g", "d/h"]
 MAX_PROCESSES, MAX_FDS = 6, 4
 TIDEWATER = os.environ["TIDEWATER"]
@@ -65,7 +65,7 @@ class Machines:
         self.seed, self.mounts, self.processes, self.children = seed, {}, {}, []
         self.address = f"tidewater-model-{os.getpid()}-{seed}"
         self.listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        self.listener.bind("\0" + self.address), self.listener.listen(), self.listener.settimeout(PATIENCE)
+        self.listener.bind("\0" + self.address), self.listener.listen(), self.listener.settimeout(TIMEOUT)
         os.makedirs(f"{self.path('observer')}/d")
 
     def path(self, mount):
@@ -96,7 +96,7 @@ class Machines:
 
     def accept(self, process, mount):
         line = self.listener.accept()[0]
-        line.settimeout(PATIENCE)
+        line.settimeout(TIMEOUT)
         if process in self.processes:
             os.close(self.processes[process][2]), self.processes[process][1].close()
         self.processes[process] = mount, line, os.pidfd_open(marshal.loads(line.recv(100)))
@@ -105,7 +105,7 @@ class Machines:
         _, line, pidfd = self.processes.pop(process)
         if fatal:
             signal.pidfd_send_signal(pidfd, fatal)
-        has_ended = select.select([pidfd], [], [], PATIENCE)[0]
+        has_ended = select.select([pidfd], [], [], TIMEOUT)[0]
         os.close(pidfd), line.close()
         return None if has_ended else "no end"
 
@@ -243,7 +243,7 @@ class Sequence:
 
     def wait_for_streams(self):
         """Until now a stream may have been saved at any time. In the end it must be."""
-        deadline = time.monotonic() + PATIENCE
+        deadline = time.monotonic() + TIMEOUT
         while all(world.has_unsaved_streams() for world in self.worlds):
             if time.monotonic() > deadline:
                 raise Disagreement("a stream is never saved")

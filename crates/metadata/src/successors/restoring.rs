@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_net::Context;
-use tidewater_protocol::heirs::{GetPresentAccess, Original, Restoring, Succession};
 use tidewater_protocol::read::When;
+use tidewater_protocol::successors::{GetPresentAccess, Original, Restoring, Succession};
 use tidewater_protocol::write::{Advice, Condition, Mutation, Op, Removed};
 use tidewater_protocol::{Access, DirId, RpcError, Time};
 
@@ -111,7 +111,7 @@ impl Node {
         if let Op::Save { file: copy, .. } = &mut request.op {
             copy.change.mode = copy.change.mode.map(|mode| mode & access.mode);
         }
-        // The file's last version under that name gets the heir, since all earlier ones lead there.
+        // The file's last version under that name gets the successor, since all earlier ones lead there.
         let original = Removed { until: ends.left_name.unwrap_or(version.until), ..version };
         let succession = succession(&ends, &original, access);
         Ok(Restoring::CopyOf(Original::File(original), Some(succession)))
@@ -133,7 +133,7 @@ impl Node {
     }
 }
 
-/// What a restore of `original` succeeds besides. Another owner's file is left out, since an heir would pass for its `chown`.
+/// What a restore of `original` succeeds besides. Another owner's file is left out, since a successor would pass for its `chown`.
 fn succession(ends: &FileEnds, original: &Removed, access: Access) -> Succession {
     let mut all = Succession { access, ended: Vec::new(), listed: Vec::new(), quota: None };
     for end in ends.in_force().filter(|it| it.file.access.uid == access.uid) {

@@ -12,7 +12,7 @@ use tidewater_protocol::planted::Bug;
 use tidewater_protocol::quota::{ListQuotas, PurgeScope, Quota, QuotaChange, Usage};
 use tidewater_protocol::write::Change;
 use tidewater_protocol::{Entry, GroupId, RegionId, Role, ShardId};
-use tidewater_simulator::cluster::{PATIENCE, Shape};
+use tidewater_simulator::cluster::{Shape, TIMEOUT};
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tidewater_simulator::sim::Death;
 
@@ -40,7 +40,7 @@ pub async fn limit(root: &Client, path: &str, bytes: u64, files: u64) {
 }
 
 async fn counted(client: &Client) -> Vec<Quota> {
-    for _ in 0..PATIENCE.as_secs() {
+    for _ in 0..TIMEOUT.as_secs() {
         client.sync().await.unwrap();
         match Quotas::of(client).list().await.unwrap() {
             quotas if quotas.iter().any(|it| it.is_counting) => pass_s(1).await,

@@ -12,7 +12,7 @@ use tidewater_check::Depth;
 use tidewater_client::Client;
 use tidewater_protocol::{NodeKind, RegionId, Role};
 use tidewater_simulator::check::Violation;
-use tidewater_simulator::cluster::{Cluster, Node, PATIENCE};
+use tidewater_simulator::cluster::{Cluster, Node, TIMEOUT};
 use tidewater_simulator::sim::{Death, Files, World};
 
 use crate::{EAST, Outcome, pass_s};
@@ -157,13 +157,13 @@ impl<'a> Shelf<'a> {
             Ok(0) => Ok(()),
             left => Err(format!("the backlog of region {region} is {left:?}")),
         };
-        self.world.until(PATIENCE, is_copied).await
+        self.world.until(TIMEOUT, is_copied).await
     }
 
     /// Waits until `condition` holds of the disks.
     pub async fn until(&self, what: &str, condition: impl Fn() -> bool) -> Outcome {
         let holds = async || condition().then_some(()).ok_or(format!("it is not so that {what}"));
-        self.world.until(PATIENCE, holds).await
+        self.world.until(TIMEOUT, holds).await
     }
 
     /// Waits until the primary's registry shows the region's loss, and then until it is repaired.
@@ -174,7 +174,7 @@ impl<'a> Shelf<'a> {
                 let count = status.degraded_volumes(region).ok_or("no registry answers")?;
                 ((count > 0) == degraded).then_some(()).ok_or(format!("{count} are degraded"))
             };
-            self.world.until(PATIENCE, has_changed).await?;
+            self.world.until(TIMEOUT, has_changed).await?;
         }
         Ok(())
     }
@@ -190,7 +190,7 @@ impl<'a> Shelf<'a> {
             pass_s(2).await;
             Err(format!("region {region} has {found:#?}"))
         };
-        self.world.until(PATIENCE, is_sound).await
+        self.world.until(TIMEOUT, is_sound).await
     }
 
     /// With every node running, each region must come to hold all blocks of all files.

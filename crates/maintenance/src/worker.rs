@@ -1,4 +1,4 @@
-//! What all of a keeper's work shares, and the heartbeat that tells the registry of its disks.
+//! What all of a maintenance worker's tasks share, and the heartbeat that tells the registry of its disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -65,7 +65,7 @@ impl TaskError {
     }
 }
 
-/// How far the keeper's work on one disk has got.
+/// How far the worker has got on one disk.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct DiskProgress {
     pub standing: Standing,
@@ -147,27 +147,27 @@ impl Maintenance {
         })
     }
 
-    /// Does all of the keeper's work, for good.
+    /// Runs all of the worker's tasks, for good.
     pub async fn run(self: &Arc<Self>, new_disks: NewDisks) {
-        let keeper = || self.clone();
+        let worker = || self.clone();
         let loops = [
-            keeper().beat(new_disks).boxed(),
-            keeper().store_tide_mark().boxed(),
-            keeper().forget_lost_tide_marks().boxed(),
-            keeper().follow_registry().boxed(),
-            keeper().shun_laggards().boxed(),
-            keeper().follow_generations().boxed(),
-            keeper().follow_chores().boxed(),
-            keeper().repair().boxed(),
-            keeper().mend_reported().boxed(),
-            keeper().erase_leftovers().boxed(),
-            keeper().count_unsaved().boxed(),
-            keeper().scrub().boxed(),
-            keeper().sweep().boxed(),
-            keeper().settle_strays().boxed(),
-            keeper().follow_losses().boxed(),
-            keeper().copy_replacements().boxed(),
-            keeper().report_unmended().boxed(),
+            worker().beat(new_disks).boxed(),
+            worker().store_tide_mark().boxed(),
+            worker().forget_lost_tide_marks().boxed(),
+            worker().follow_registry().boxed(),
+            worker().shun_laggards().boxed(),
+            worker().follow_generations().boxed(),
+            worker().follow_chores().boxed(),
+            worker().repair().boxed(),
+            worker().mend_reported().boxed(),
+            worker().erase_leftovers().boxed(),
+            worker().count_unsaved().boxed(),
+            worker().scrub().boxed(),
+            worker().sweep().boxed(),
+            worker().settle_strays().boxed(),
+            worker().follow_losses().boxed(),
+            worker().copy_replacements().boxed(),
+            worker().report_unmended().boxed(),
         ];
         join_all(loops.map(|work| self.client.env().spawn_owned(work))).await;
     }
@@ -210,17 +210,17 @@ impl Maintenance {
     }
 }
 
-/// How the disks that work are. None has been checked before there is a keeper.
-pub async fn disk_reports(storage: &Storage, keeper: Option<&Maintenance>) -> Vec<DiskReport> {
+/// How the disks that work are. None has been checked before there is a worker.
+pub async fn disk_reports(storage: &Storage, worker: Option<&Maintenance>) -> Vec<DiskReport> {
     let report = |(id, usage): (DiskId, Usage)| {
-        let progress = keeper.map(|keeper| keeper.progress_of(id)).unwrap_or_default();
+        let progress = worker.map(|worker| worker.progress_of(id)).unwrap_or_default();
         let oldest_scrub = progress.oldest_scrub;
         // The version comes first, so that the count is at least as new.
-        let volumes_version = keeper.map_or(0, |keeper| keeper.mirror.version());
-        let owed_blocks = keeper.and_then(|keeper| keeper.owed_blocks(id));
+        let volumes_version = worker.map_or(0, |worker| worker.mirror.version());
+        let owed_blocks = worker.and_then(|worker| worker.owed_blocks(id));
         let (checked, generation) = (progress.is_checked(), storage.generation(id));
-        let since = |(keeper, oldest): (&Maintenance, Time)| keeper.client.now().since(oldest);
-        let scrub_age = keeper.zip(oldest_scrub).map_or(Duration::ZERO, since);
+        let since = |(worker, oldest): (&Maintenance, Time)| worker.client.now().since(oldest);
+        let scrub_age = worker.zip(oldest_scrub).map_or(Duration::ZERO, since);
         let Usage { capacity_bytes, used_bytes, copies_bytes, room_bytes } = usage;
         DiskReport {
             id,

@@ -8,7 +8,7 @@ use tidewater_protocol::fetch::claim;
 use tidewater_protocol::volume::RegionHealth;
 use tidewater_protocol::{Method, NodeKind, RegionId};
 use tidewater_simulator::check::Violation;
-use tidewater_simulator::cluster::{Node, PATIENCE, Shape};
+use tidewater_simulator::cluster::{Node, Shape, TIMEOUT};
 use tidewater_simulator::sim::{Death, Files, Route, Side, Trouble, TroubleId};
 
 use crate::last_copies::{is_without_losses, swap_disks, until_health};
@@ -182,7 +182,7 @@ fn and_so_is_the_part_of_a_file_that_they_lost_while_the_rest_was_being_copied()
         pass_s(20).await;
         shelf.world.mend(narrow);
         // Blocks that have set out still take 84 s, and those for a courier that was restarted come twice.
-        shelf.client(WEST).with_timeout(3 * PATIENCE).sync_contents().await.map_err(violation)?;
+        shelf.client(WEST).with_timeout(3 * TIMEOUT).sync_contents().await.map_err(violation)?;
         assert_eq!(shelf.blocks(WEST).len(), shelf.blocks(EAST).len());
         Ok(())
     });
@@ -209,7 +209,7 @@ async fn lose_copies_during_their_report(shelf: &Shelf<'_>, is_last_moment: bool
     swap_disks(shelf, nodes, &older);
     pass_s(20).await;
     shelf.world.mend(lag);
-    shelf.client(WEST).with_timeout(PATIENCE).sync_contents().await.map_err(violation)?;
+    shelf.client(WEST).with_timeout(TIMEOUT).sync_contents().await.map_err(violation)?;
     assert_eq!(shelf.blocks(WEST).len(), shelf.blocks(EAST).len(), "copies are missing");
     Ok(())
 }
@@ -230,7 +230,7 @@ fn even_if_the_disks_lack_only_their_last_moment() {
 
 /// Checks that the west has every block as soon as it says so.
 async fn sync_the_west(shelf: &Shelf<'_>) -> Outcome {
-    shelf.client(WEST).with_timeout(PATIENCE).sync_contents().await.map_err(violation)?;
+    shelf.client(WEST).with_timeout(TIMEOUT).sync_contents().await.map_err(violation)?;
     let (mut missing, west) = (shelf.blocks(EAST), shelf.blocks(WEST));
     missing.retain(|block| !west.contains(block));
     assert_eq!(missing.len(), 0, "copies are missing");

@@ -8,8 +8,8 @@ use tidewater_client::{
 };
 use tidewater_protocol::quota::PurgeScope;
 
-use crate::heirs::save;
 use crate::quotas::{limit, says, user};
+use crate::successors::save;
 use crate::{EAST, pass_s, run_as_admin, shape};
 
 /// The bytes of each file below `/d`, and nothing for each directory.

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_net::Context;
 use tidewater_protocol::codec::Added;
-use tidewater_protocol::heirs::{DirHeir, Heir, Regrouped};
 use tidewater_protocol::permissions::within;
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::{StatDir, When};
+use tidewater_protocol::successors::{DirSuccessor, FileSuccessor, Regrouped};
 use tidewater_protocol::{Access, DirId, RpcError, Time, Timed, call};
 
 use super::as_root;
@@ -28,11 +28,11 @@ call!(GetRemovedDir => Option<RemovedDir>);
 pub struct RemovedDir {
     parent: DirId,
     access: Access,
-    /// The last of its `heirs`, for a node that follows only one.
+    /// The last of its `successors`, for a node that follows only one.
     #[serde(default, with = "Added::<5504>")]
-    heir: Option<DirId>,
+    successor: Option<DirId>,
     #[serde(default, with = "Added::<5610>")]
-    heirs: Vec<DirHeir>,
+    successors: Vec<DirSuccessor>,
     #[serde(default, with = "Added::<5611>")]
     quota: Option<Amount>,
 }
@@ -60,7 +60,7 @@ pub enum DirState {
         parent: DirId,
         quota: Option<Amount>,
     },
-    /// It has an [indirect](tidewater_protocol::heirs::Descent::is_indirect) heir, so only the way to it counts.
+    /// It has an [indirect](tidewater_protocol::successors::Descent::is_indirect) successor, so only the way to it counts.
     Superseded {
         parent: DirId,
     },
@@ -87,19 +87,26 @@ pub async fn get_removed_dir(
 ) -> Result<Option<RemovedDir>, RpcError> {
     let shard = node.shards.of(dir);
     node.bring_to(shard, time).await?;
-    node.read_until(shard, node.patience(shard, When::At(time)), |it, state, now| {
+    node.read_until(shard, node.read_timeout(shard, When::At(time)), |it, state, now| {
         if now < time || it.may_yet_change(dir, time) {
             return Ok(None);
         }
-        let (heirs, quota) = (it.heirs_of_dir(state, dir, time)?, it.last_quota(state, dir)?);
-        let (last, heir) = (it.last_position(state, dir)?, heirs.last().map(|it| it.dir));
-        Ok(Some(last.map(|(parent, access)| RemovedDir { parent, access, heir, heirs, quota })))
+        let (successors, quota) =
+            (it.successors_of_dir(state, dir, time)?, it.last_quota(state, dir)?);
+        let (last, successor) = (it.last_position(state, dir)?, successors.last().map(|it| it.dir));
+        Ok(Some(last.map(|(parent, access)| RemovedDir {
+            parent,
+            access,
+            successor,
+            successors,
+            quota,
+        })))
     })
     .await
 }
 
 impl Node {
-    /// Follows `dir` through its heirs. If there are too many, one that is closed to all but its owner stands for the rest.
+    /// Follows `dir` through its successors. If there are too many, one that is closed to all but its owner stands for the rest.
     pub async fn dir_ends(&self, dir: DirId, when: When) -> Result<DirEnds, RpcError> {
         let (mut ends, mut followed) = (DirEnds::default(), BTreeSet::new());
         let mut ahead = vec![(dir, None)];
@@ -111,19 +118,21 @@ impl Node {
             let Timed { time, value: listed } = self.access_of_dir(dir, when).await?;
             if let Some(access) = listed {
                 end(access, DirState::Listed);
-            } else if let Some(RemovedDir { parent, access, heirs, quota, .. }) =
+            } else if let Some(RemovedDir { parent, access, successors, quota, .. }) =
                 self.ask_shard_of(dir, &GetRemovedDir { dir, time }).await?
             {
                 ends.last.get_or_insert(access);
-                if followed.len() > Heir::MAX_FOLLOWED {
+                if followed.len() > FileSuccessor::MAX_FOLLOWED {
                     end(Access { mode: 0o700, ..access }, DirState::Removed { parent, quota });
                     break;
-                } else if heirs.is_empty() {
+                } else if successors.is_empty() {
                     end(access, DirState::Removed { parent, quota });
-                } else if heirs.iter().all(|it| it.descent.is_indirect) {
+                } else if successors.iter().all(|it| it.descent.is_indirect) {
                     end(access, DirState::Superseded { parent });
                 }
-                ahead.extend(heirs.iter().map(|it| (it.dir, it.descent.regrouped.or(regrouped))));
+                ahead.extend(
+                    successors.iter().map(|it| (it.dir, it.descent.regrouped.or(regrouped))),
+                );
             }
         }
         Ok(ends)

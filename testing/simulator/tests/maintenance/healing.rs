@@ -9,7 +9,7 @@ use tidewater_protocol::block::SpanId;
 use tidewater_protocol::registry::{Drain, ListDisks, StoragePolicy};
 use tidewater_protocol::volume::GetVolumes;
 use tidewater_protocol::{Contents, Entry, GroupId, Method, NodeKind, Role, VolumeId};
-use tidewater_simulator::cluster::{Node, PATIENCE, Shape, add_node};
+use tidewater_simulator::cluster::{Node, Shape, TIMEOUT, add_node};
 use tidewater_simulator::sim::{Death, Harm, Route, Side, Trouble};
 
 use crate::shelf::{contents, violation};
@@ -242,7 +242,7 @@ fn a_new_node_takes_its_share_and_a_drained_one_can_be_switched_off() {
                 assert!(!due.is_empty() && due.iter().all(|path| held.contains(path)));
                 Ok(())
             };
-            shelf.world.until(PATIENCE, has_its_share).await?;
+            shelf.world.until(TIMEOUT, has_its_share).await?;
 
             let old = &shelf.nodes(EAST)[0];
             let disks =

@@ -12,7 +12,6 @@ mod exact_restores;
 mod given_up_disks;
 mod hard_links;
 mod healing;
-mod heirs;
 mod hostile_writers;
 mod interrupted_checks;
 mod laggards;
@@ -46,6 +45,7 @@ mod snapshots;
 mod spinning;
 mod stale_answers;
 mod stalls;
+mod successors;
 mod unfinished;
 
 use std::ops::{ControlFlow, Range};

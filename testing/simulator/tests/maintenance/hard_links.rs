@@ -58,10 +58,10 @@ struct Model {
     inodes: Vec<(u16, Vec<u8>)>,
     removed: BTreeMap<String, (u16, Vec<u8>)>,
     /// The names that each removed file has gone on in. It comes back with no bit that one of them lacks.
-    heirs: BTreeMap<String, BTreeSet<String>>,
+    successors: BTreeMap<String, BTreeSet<String>>,
     /// The removed files that had gone on in each name when it ended. They go on in what is restored there too.
     passed: BTreeMap<String, Vec<String>>,
-    /// The id of each directory, by which the heir is chosen among several links.
+    /// The id of each directory, by which the successor is chosen among several links.
     dirs: BTreeMap<String, DirId>,
     found: BTreeMap<u64, Vec<u8>>,
 }
@@ -80,10 +80,11 @@ impl Model {
         let Some(inode) = self.names.remove(path) else { return };
         let links = self.names.iter().filter(|(_, it)| **it == inode).map(|(link, _)| link);
         let link = links.max_by_key(|it| (it[..2] == path[..2], self.dirs[&it[..2]])).cloned();
-        for (removed, heirs) in &mut self.heirs {
-            if heirs.remove(path) {
+        for (removed, successors) in &mut self.successors {
+            if successors.remove(path) {
                 self.passed.entry(path.into()).or_default().push(removed.clone());
-                heirs.extend(link.clone().into_iter().chain(is_superseded.then(|| path.into())));
+                successors
+                    .extend(link.clone().into_iter().chain(is_superseded.then(|| path.into())));
                 if link.is_none() {
                     self.removed.get_mut(removed).unwrap().0 &= self.inodes[inode].0;
                 }
@@ -124,15 +125,15 @@ impl Model {
             }
             Call::Remove(path) => {
                 self.removed.insert(path.clone(), self.inodes[self.inode(&path)?].clone());
-                self.heirs.insert(path.clone(), [path.clone()].into());
+                self.successors.insert(path.clone(), [path.clone()].into());
                 self.end(&path, false);
             }
             Call::Restore(path) => {
                 let (mode, bytes) = self.removed[&path].clone();
-                let present = self.heirs[&path].iter().map(|it| self.inodes[self.names[it]].0);
+                let present = self.successors[&path].iter().map(|it| self.inodes[self.names[it]].0);
                 self.create(path.clone(), (present.fold(mode, |left, it| left & it), bytes));
                 for removed in self.passed.remove(&path).unwrap_or_default() {
-                    self.heirs.get_mut(&removed).unwrap().insert(path.clone());
+                    self.successors.get_mut(&removed).unwrap().insert(path.clone());
                 }
             }
             Call::Move(from, to) => {
@@ -141,9 +142,9 @@ impl Model {
                     self.end(&to, false);
                     self.names.insert(to.clone(), inode);
                     self.names.remove(&from);
-                    for heirs in self.heirs.values_mut() {
-                        if heirs.remove(&from) {
-                            heirs.insert(to.clone());
+                    for successors in self.successors.values_mut() {
+                        if successors.remove(&from) {
+                            successors.insert(to.clone());
                         }
                     }
                 }
@@ -524,8 +525,8 @@ fn a_user_links_only_her_own_files_and_her_copy_leads_nobody_to_its_original() {
             assert_ne!(file.inode().number(), file_at(root, "/0/roots").await.inode().number());
         }
         root.chmod("/0/roots", 0o622).await.unwrap();
-        let veiled = Excerpt::whole(alice.lookup("/0/roots").await.unwrap());
-        let joined = alice.create("/1/stolen").await.unwrap().join(&[veiled]).await;
+        let redacted = Excerpt::whole(alice.lookup("/0/roots").await.unwrap());
+        let joined = alice.create("/1/stolen").await.unwrap().join(&[redacted]).await;
         assert!(joined.unwrap_err().is(FsError::AccessDenied));
         root.chmod("/1", 0o700).await.unwrap();
         assert!(alice.link("/1/copy", "/2/other").await.unwrap_err().is(FsError::AccessDenied));

@@ -86,21 +86,21 @@ fn what_a_writer_left_in_another_volume_does_not_wait_for_the_sweep() {
 #[test]
 fn nor_does_a_copy_that_lands_after_its_file_was_erased() {
     check(0..2, forgetful(3), async |shelf| {
-        let keeper = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
-        keeper.put("/0/f", vec![7; 5000]).await.map_err(violation)?;
-        let found = keeper.lookup("/0/f").await.map_err(violation)?.value.entry;
+        let worker = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
+        worker.put("/0/f", vec![7; 5000]).await.map_err(violation)?;
+        let found = worker.lookup("/0/f").await.map_err(violation)?.value.entry;
         let Entry::File(File { id, contents: Contents::Stored(stored), .. }) = found else {
             panic!()
         };
         let span = stored.layout.expect("it is short").spans[0];
         let call = GetVolumes { region: EAST, around: span.volume };
-        let volumes = keeper.call_replica(GroupId::Registry, &call).await.map_err(violation)?;
+        let volumes = worker.call_replica(GroupId::Registry, &call).await.map_err(violation)?;
         let volume = volumes.iter().find(|volume| volume.id == span.volume).expect("it has one");
         let (site, id) = (&volume.sites[&EAST], SpanId::new(id, 0, span, volume.geometry));
-        let (io, map) = (BlockIo::new(keeper.env().clone(), keeper.peers().clone()), keeper.map());
+        let (io, map) = (BlockIo::new(worker.env().clone(), worker.peers().clone()), worker.map());
         let block = io.read_block(&map, site.disks[0], id.block(0)).await.map_err(violation)?;
 
-        keeper.remove("/0/f").await.map_err(violation)?;
+        worker.remove("/0/f").await.map_err(violation)?;
         shelf.until("it is erased", || shelf.blocks(EAST).is_empty()).await?;
         io.write_block(&map, site.disks[0], site.epoch, &block).await.map_err(violation)?;
         shelf.until("it is erased again", || shelf.blocks(EAST).is_empty()).await
@@ -465,19 +465,19 @@ fn a_block_that_is_mended_just_after_its_erasure_is_erased_again() {
     let care = StoragePolicy { scrub_period: Duration::from_hours(100_000), ..StoragePolicy::DEV };
     check(0..2, Shape { care, ..forgetful(3) }, async |shelf| {
         pass_s(10).await;
-        let keeper = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
-        let spans = stored_upload(&keeper, "/f").await?.spans();
+        let worker = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
+        let spans = stored_upload(&worker, "/f").await?.spans();
         let (file, span) = (spans.file(), spans.layout().spans[0]);
         let fence = Upkeep { shard: file.home(), task: Task::Fence(vec![file]) };
-        keeper.call_leader(file.home().into(), &fence).await.map_err(violation)?;
+        worker.call_leader(file.home().into(), &fence).await.map_err(violation)?;
         let call = GetVolumes { region: EAST, around: span.volume };
-        let volumes = keeper.call_replica(GroupId::Registry, &call).await.map_err(violation)?;
+        let volumes = worker.call_replica(GroupId::Registry, &call).await.map_err(violation)?;
         let volume = volumes.iter().find(|volume| volume.id == span.volume).expect("it has one");
         let block = SpanId::new(file, 0, span, volume.geometry).block(0);
         let DiskAt { node, disk } = volume.sites[&EAST].disks[0];
 
         // The erasure has reached one disk, which gets the block back from the others.
-        let holder = keeper.peers().node(node, &keeper.map().nodes[&node].address);
+        let holder = worker.peers().node(node, &worker.map().nodes[&node].address);
         holder.call(&EraseBlocks { disk, blocks: vec![block] }).await.unwrap().unwrap();
         holder.notify(&ReportDamage { disk, block });
         pass_s(20).await;

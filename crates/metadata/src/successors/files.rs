@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use tidewater_protocol::heirs::{Descendant, Heir, Regrouped};
 use tidewater_protocol::permissions::within;
 use tidewater_protocol::read::{Found, Locate, Lookup, When, Whereabouts};
+use tidewater_protocol::successors::{Descendant, FileSuccessor, Regrouped};
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{Access, DirId, Entry, File, RpcError, Time, Timed, User};
 
@@ -25,7 +25,7 @@ pub struct FileEnd {
     pub file: Descendant,
     /// Its last version, if it has been removed or replaced.
     pub last: Option<Removed>,
-    /// Whether it has an [indirect](tidewater_protocol::heirs::Descent::is_indirect) heir. Only the way to it counts then.
+    /// Whether it has an [indirect](tidewater_protocol::successors::Descent::is_indirect) successor. Only the way to it counts then.
     pub is_superseded: bool,
     /// The hard links that led to it, in order.
     pub links: Vec<Link>,
@@ -40,7 +40,7 @@ pub struct Link {
 }
 
 /// An entry that has yet to be followed, with what was met on the way to it.
-struct Step(Heir, Vec<Link>, Option<Regrouped>);
+struct Step(FileSuccessor, Vec<Link>, Option<Regrouped>);
 
 impl FileEnds {
     /// Those whose owners and permissions count.
@@ -64,16 +64,16 @@ impl Node {
         file: &File,
         seen: Time,
     ) -> Result<FileEnds, RpcError> {
-        let start = Heir::new(*dir, name.clone(), until.previous(), file.inode());
+        let start = FileSuccessor::new(*dir, name.clone(), until.previous(), file.inode());
         let mut ahead = VecDeque::from([Step(start, Vec::new(), None)]);
         let (mut ends, mut followed) =
             (FileEnds { all: Vec::new(), left_name: None, seen }, Vec::new());
-        while let Some(Step(heir, links, regrouped)) = ahead.pop_front() {
+        while let Some(Step(successor, links, regrouped)) = ahead.pop_front() {
             let end = |name, access| FileEnd {
                 file: Descendant {
-                    dir: heir.dir,
+                    dir: successor.dir,
                     name,
-                    inode: heir.inode.number(),
+                    inode: successor.inode.number(),
                     access,
                     regrouped,
                 },
@@ -81,55 +81,60 @@ impl Node {
                 is_superseded: false,
                 links: links.clone(),
             };
-            if followed.contains(&heir) {
+            if followed.contains(&successor) {
                 continue;
-            } else if followed.len() == Heir::MAX_FOLLOWED {
+            } else if followed.len() == FileSuccessor::MAX_FOLLOWED {
                 ends.all.push(end(None, Access { mode: 0o700, ..file.access }));
                 break;
             }
-            let whereabouts = self.whereabouts(&heir, ends.seen).await?;
+            let whereabouts = self.whereabouts(&successor, ends.seen).await?;
             ends.seen = ends.seen.max(whereabouts.time);
-            let (left_name, heirs) = match whereabouts.value {
+            let (left_name, successors) = match whereabouts.value {
                 Some(Whereabouts::Here(found)) => {
-                    ends.all.extend(access_of(&found).map(|it| end(Some(heir.name.clone()), it)));
+                    ends.all
+                        .extend(access_of(&found).map(|it| end(Some(successor.name.clone()), it)));
                     (Some(Time::MAX), Vec::new())
                 }
-                Some(Whereabouts::Ended(found, until, heirs)) => {
-                    let mut later = heirs.iter().filter(|it| it.time >= until).peekable();
+                Some(Whereabouts::Ended(found, until, successors)) => {
+                    let mut later = successors.iter().filter(|it| it.time >= until).peekable();
                     let is_superseded = later.peek().is_some();
                     if later.all(|it| it.descent.is_indirect) {
-                        let last = Some(Removed { dir: heir.dir, name: heir.name.clone(), until });
+                        let last = Some(Removed {
+                            dir: successor.dir,
+                            name: successor.name.clone(),
+                            until,
+                        });
                         let ended = |access| FileEnd { last, is_superseded, ..end(None, access) };
                         ends.all.extend(access_of(&found).map(ended));
                     }
-                    (Some(until), heirs)
+                    (Some(until), successors)
                 }
-                Some(Whereabouts::Moved(dir, name, time, heirs)) => {
-                    let moved = Heir::new(dir, name, time, heir.inode);
+                Some(Whereabouts::Moved(dir, name, time, successors)) => {
+                    let moved = FileSuccessor::new(dir, name, time, successor.inode);
                     ahead.push_front(Step(moved, links.clone(), regrouped));
-                    (Some(time), heirs)
+                    (Some(time), successors)
                 }
                 // That shard has pruned the way on. The one that led here is about to prune the way there.
                 None if !followed.is_empty()
-                    && self.now().since(heir.time) > self.map().retention =>
+                    && self.now().since(successor.time) > self.map().retention =>
                 {
                     return Err(RpcError::Behind);
                 }
                 None => (None, Vec::new()),
             };
             ends.left_name = ends.left_name.or(left_name);
-            for Heir { dir, name, time, inode, descent } in heirs {
-                let next = Heir::new(dir, name, time, inode);
+            for FileSuccessor { dir, name, time, inode, descent } in successors {
+                let next = FileSuccessor::new(dir, name, time, inode);
                 let mut step = Step(next, links.clone(), descent.regrouped.or(regrouped));
                 // Links come last, so that what can be reached without one is.
-                if inode == heir.inode && !descent.is_indirect {
-                    step.1.push(Link { from: heir.dir, to: dir, time });
+                if inode == successor.inode && !descent.is_indirect {
+                    step.1.push(Link { from: successor.dir, to: dir, time });
                     ahead.push_back(step);
                 } else {
                     ahead.push_front(step);
                 }
             }
-            followed.push(heir);
+            followed.push(successor);
         }
         Ok(ends)
     }
@@ -141,14 +146,22 @@ impl Node {
         query: &Locate,
         until: Time,
         seen: Time,
-    ) -> Result<Vec<Heir>, RpcError> {
-        let last = Heir::new(query.scope.dir.id, query.name.clone(), until.previous(), query.inode);
+    ) -> Result<Vec<FileSuccessor>, RpcError> {
+        let last = FileSuccessor::new(
+            query.scope.dir.id,
+            query.name.clone(),
+            until.previous(),
+            query.inode,
+        );
         let mut names = Vec::new();
-        if let Some(Whereabouts::Ended(.., heirs)) = self.whereabouts(&last, seen).await?.value {
-            for heir in heirs.into_iter().filter(|it| (it.inode, it.time) == (query.inode, until)) {
-                let chain = Box::pin(self.chain_at(heir.dir, until)).await?;
+        if let Some(Whereabouts::Ended(.., successors)) = self.whereabouts(&last, seen).await?.value
+        {
+            for successor in
+                successors.into_iter().filter(|it| (it.inode, it.time) == (query.inode, until))
+            {
+                let chain = Box::pin(self.chain_at(successor.dir, until)).await?;
                 if chain.is_ok_and(|it| it.allows(user, Access::READ | Access::SEARCH)) {
-                    names.push(heir);
+                    names.push(successor);
                 }
             }
         }
@@ -157,7 +170,7 @@ impl Node {
 
     async fn whereabouts(
         &self,
-        Heir { dir, name, time, inode, .. }: &Heir,
+        FileSuccessor { dir, name, time, inode, .. }: &FileSuccessor,
         seen: Time,
     ) -> Result<Timed<Option<Whereabouts>>, RpcError> {
         let scope = as_root(*dir, When::Latest { seen: seen.max(*time) });

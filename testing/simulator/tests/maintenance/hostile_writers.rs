@@ -185,9 +185,9 @@ fn a_reply_that_one_layout_fills_does_not_call_other_queues_empty() {
             (root_home(&client, key), Span { volume: VolumeId(0), len: 1, crc: 0, digest });
         save(&client, id, key, vec![span; 16_384]).await?;
         shelf.client(WEST).sync().await.map_err(violation)?;
-        let keeper = shelf.cluster.caller_as(WEST, Role::Meta(NodeId(99))).await?.client;
+        let worker = shelf.cluster.caller_as(WEST, Role::Meta(NodeId(99))).await?.client;
         let call = Chores { from: vec![(id.home(), 0); 2], limit: 256 };
-        let lists = keeper.call_replica(id.home().into(), &call).await.map_err(violation)?;
+        let lists = worker.call_replica(id.home().into(), &call).await.map_err(violation)?;
         assert!(!lists.is_empty() && lists.iter().all(|list| !list.chores.is_empty()));
         shelf.client(EAST).remove("/bad").await.map_err(violation)?;
         pass_s(10).await;

@@ -11,10 +11,10 @@ use tidewater_protocol::write::Change;
 use tidewater_simulator::cluster::Shape;
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 
-use crate::heirs::{begin, play};
 use crate::quotas::{KB, check, limit, put, refused, two_sets, usage, user};
 use crate::shelf::violation;
 use crate::snapshots::until_no_block_is_left;
+use crate::successors::{begin, play};
 use crate::{EAST, Shelf, WEST, pass_s, shape};
 
 pub async fn put_and_remove(client: &Client, path: &str, len: u64) {
@@ -174,7 +174,7 @@ fn a_version_is_handed_over_with_whatever_it_belongs_to() {
 }
 
 #[test]
-fn the_last_earlier_version_stays_when_its_file_goes_on_in_an_heir() {
+fn the_last_earlier_version_stays_when_its_file_goes_on_in_a_successor() {
     for script in ["rm d; restore d", "ln d/f g; rm d/f"] {
         check(0..1, two_sets(), async |shelf| {
             let root = rationed(shelf).await;
@@ -373,7 +373,7 @@ fn a_purge_waits_for_word_of_a_replacement_that_has_another_name() {
     check(0..3, two_sets(), async |shelf| {
         let root = rationed(shelf).await;
         put(root, "/q/f", 2 * KB).await.and(put(root, "/q/f", 2 * KB).await).unwrap();
-        crate::heirs::save(root, "/q/f", Onto::Append(None), &"x".repeat(2000)).await;
+        crate::successors::save(root, "/q/f", Onto::Append(None), &"x".repeat(2000)).await;
         root.link("/q/f", "/q/g").await.and(root.remove("/q/f").await).unwrap();
         pass_s(10).await;
         assert_eq!(Quotas::of(root).purge(PurgeScope::Everywhere, None, Time::MAX).await, Ok(0));
@@ -387,7 +387,7 @@ async fn fill_with_versions<'a>(shelf: &'a Shelf<'_>) -> &'a Client {
     let root = rationed(shelf).await;
     for _ in 0..10 {
         put(root, "/q/f", 8 * KB).await.unwrap();
-        crate::heirs::save(root, "/q/f", Onto::Append(None), &"x".repeat(2000)).await;
+        crate::successors::save(root, "/q/f", Onto::Append(None), &"x".repeat(2000)).await;
     }
     pass_s(10).await;
     root

@@ -1,11 +1,11 @@
 //! Which files and directories an old version belongs to now.
 //!
-//! A file goes on through its rewrites and moves. When a name of it ends, it also goes on in its *heirs*: another hard
+//! A file goes on through its rewrites and moves. When a name of it ends, it also goes on in its *successors*: another hard
 //! link, or what a restore brings back. A removed directory goes on in the one that a restore makes for it. The
 //! permissions at the end of those ways limit who reads the old version, and what a restore of it gives.
 //!
-//! Heirs lead only forward. So that all versions of a file lead to what is restored, whichever of them it is, a restore
-//! also becomes the heir of each such end that has been removed or that it replaces.
+//! Successors lead only forward. So that all versions of a file lead to what is restored, whichever of them it is, a restore
+//! also becomes the successor of each such end that has been removed or that it replaces.
 
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use crate::{Access, DirId, Inode, InodeNumber, Name, Time, call};
 
 /// An entry in which a file went on, other than by a rewrite or a move.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Heir {
+pub struct FileSuccessor {
     /// Its directory.
     pub dir: DirId,
     /// Its name.
@@ -30,19 +30,19 @@ pub struct Heir {
     pub descent: Descent,
 }
 
-impl Heir {
-    /// A file that has gone on in more moves and heirs than this since the time that is read counts as closed. A guess.
+impl FileSuccessor {
+    /// A file that has gone on in more moves and successors than this since the time that is read counts as closed. A guess.
     pub const MAX_FOLLOWED: usize = 1024;
 
     /// One with the usual descent.
-    pub fn new(dir: DirId, name: Name, time: Time, inode: Inode) -> Heir {
-        Heir { dir, name, time, inode, descent: Descent::default() }
+    pub fn new(dir: DirId, name: Name, time: Time, inode: Inode) -> FileSuccessor {
+        FileSuccessor { dir, name, time, inode, descent: Descent::default() }
     }
 }
 
 /// A directory that was restored for a removed one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DirHeir {
+pub struct DirSuccessor {
     /// When it took over.
     pub time: Time,
     /// Its id.
@@ -117,7 +117,7 @@ pub enum Restoring {
     /// An [`Op::Restore`](crate::write::Op::Restore) gives no right that these files lack. The leader puts it in.
     /// If one has lost its name by the decision, the outcome is [`StalePath`](crate::FsError::StalePath).
     Within(Vec<Descendant>, #[serde(default, with = "Added::<5603>")] Option<Succession>),
-    /// The file that is saved, or the directory whose permissions are set, becomes the heir of this one.
+    /// The file that is saved, or the directory whose permissions are set, becomes the successor of this one.
     CopyOf(Original, #[serde(default, with = "Added::<5604>")] Option<Succession>),
 }
 
@@ -134,9 +134,9 @@ impl Restoring {
 pub struct Succession {
     /// The permissions that those allow.
     pub access: Access,
-    /// Those that have been removed, other than the original. It becomes their indirect heir.
+    /// Those that have been removed, other than the original. It becomes their indirect successor.
     pub ended: Vec<Original>,
-    /// The files that are listed. It becomes the indirect heir of one that it replaces.
+    /// The files that are listed. It becomes the indirect successor of one that it replaces.
     pub listed: Vec<InodeNumber>,
     /// The limits that a directory had when it was removed.
     pub quota: Option<Amount>,
@@ -154,4 +154,4 @@ pub struct GetPresentAccess {
 call!(GetPresentAccess => Option<Access>);
 
 #[cfg(test)]
-tidewater_formats::pin!(Wire: |samples| _ = samples.of::<DirHeir>());
+tidewater_formats::pin!(Wire: |samples| _ = samples.of::<DirSuccessor>());

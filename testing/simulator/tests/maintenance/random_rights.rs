@@ -181,7 +181,7 @@ impl Model {
                         Some(
                             it.files
                                 .iter()
-                                .find(|it| it.1.stat.id.veiled() == file.id.veiled())?
+                                .find(|it| it.1.stat.id.redacted() == file.id.redacted())?
                                 .0
                                 .clone(),
                         )
@@ -242,7 +242,7 @@ impl Model {
                 "{user:?} has restored {path} of {at}"
             );
             let is_own = |it: &u64| self.last[it].uid == new.access.uid;
-            if stays || !(user.is_root() || new.id.veiled() == version.stat.id.veiled()) {
+            if stays || !(user.is_root() || new.id.redacted() == version.stat.id.redacted()) {
                 continue;
             }
             back.push((path.clone(), new.access.mode));

@@ -1,7 +1,7 @@
-//! Following an old version to the files, or the directories, that it belongs to now. See [`tidewater_protocol::heirs`].
+//! Following an old version to the files, or the directories, that it belongs to now. See [`tidewater_protocol::successors`].
 //!
 //! `files` and `dirs` find those ends. [`hindsight`](crate::hindsight) asks them who may read the version. `restoring`
-//! asks them which permissions it comes back with, and makes what comes back the heir of every end that has gone.
+//! asks them which permissions it comes back with, and makes what comes back the successor of every end that has gone.
 
 mod dirs;
 mod files;

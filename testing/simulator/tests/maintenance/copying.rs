@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tidewater_client::Error;
 use tidewater_protocol::{Method, NodeKind, RegionId};
-use tidewater_simulator::cluster::{PATIENCE, Shape};
+use tidewater_simulator::cluster::{Shape, TIMEOUT};
 use tidewater_simulator::sim::{Death, Route, Side, Trouble, TroubleId};
 
 use crate::shelf::{contents, violation};
@@ -15,7 +15,7 @@ use crate::{EAST, NORTH, Outcome, Shelf, WEST, check, pass_s, shape};
 /// The last data block of a span is padded by less than this.
 const PADDING_BYTES: u64 = 4;
 
-/// Keeps every keeper from learning of its chores. Readers can still have spans fetched.
+/// Keeps every maintenance worker from learning of its chores. Readers can still have spans fetched.
 pub async fn hold_copying(shelf: &Shelf<'_>) -> TroubleId {
     let hold = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::Chores));
     // The calls that are waiting for chores already must run out.
@@ -48,7 +48,7 @@ async fn until_keeping_up(shelf: &Shelf<'_>, region: RegionId) -> Outcome {
             Err(format!("a file has waited {waited:?} for region {region}"))
         })
     };
-    shelf.world.until(PATIENCE, keeps_up).await
+    shelf.world.until(TIMEOUT, keeps_up).await
 }
 
 async fn backlog_from(shelf: &Shelf<'_>, origin: RegionId, others: [RegionId; 2]) -> Outcome {
@@ -99,7 +99,7 @@ async fn backlog_from(shelf: &Shelf<'_>, origin: RegionId, others: [RegionId; 2]
             nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
             nodes[2..].iter().for_each(|node| node.start());
         }
-        deadline.set(shelf.world.now() + PATIENCE);
+        deadline.set(shelf.world.now() + TIMEOUT);
         try_join_all(others.map(|region| until_keeping_up(shelf, region))).await.map(drop)
     };
     shelf.adding(origin, draining).await?;

@@ -445,7 +445,7 @@ fn a_reader_of_one_name_does_not_grow_into_the_other_and_check_finds_both_whole(
     }
 }
 
-/// Each reboot makes the log leap, so the next append begins a branch.
+/// Each reboot makes the term jump, so the next append begins a branch.
 #[test]
 fn a_log_is_followed_across_reboots_and_erased_in_the_end() {
     check(0..2, forgetful(two_sets(1, 3)), async |shelf| {

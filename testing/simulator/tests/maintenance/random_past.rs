@@ -71,7 +71,7 @@ impl Node {
     }
 
     fn id(&self) -> Option<FileId> {
-        if let Listed::File(it) = self.listed? { Some(it.id.veiled()) } else { None }
+        if let Listed::File(it) = self.listed? { Some(it.id.redacted()) } else { None }
     }
 
     fn inode(&self) -> Option<InodeNumber> {

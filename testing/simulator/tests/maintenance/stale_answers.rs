@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::{Method, RegionId};
-use tidewater_simulator::cluster::{Node, PATIENCE};
+use tidewater_simulator::cluster::{Node, TIMEOUT};
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 
 use crate::last_copies::{swap_disks, unmount, until_health};
@@ -18,7 +18,7 @@ async fn until_lost_files(shelf: &Shelf<'_>, region: RegionId, wanted: u64) -> O
         let lost = status.lost_files(region);
         (lost == wanted).then_some(()).ok_or(format!("{lost} files are called lost"))
     };
-    shelf.world.until(PATIENCE, look).await
+    shelf.world.until(TIMEOUT, look).await
 }
 
 #[test]
@@ -82,7 +82,7 @@ async fn lose_all_in_a_cut(shelf: &Shelf<'_>, rejoin: impl Future<Output = ()>) 
     assert!(west.with_timeout(SHORT).sync_contents().await.is_err());
     shelf.world.mend(cut);
     rejoin.await;
-    west.with_timeout(PATIENCE).sync_contents().await.map_err(violation)?;
+    west.with_timeout(TIMEOUT).sync_contents().await.map_err(violation)?;
     assert_eq!(shelf.blocks(WEST), whole);
     Ok(())
 }

@@ -4,10 +4,10 @@ use tidewater_client::{Client, Onto, Part};
 use tidewater_protocol::Entry;
 
 use crate::EAST;
-use crate::heirs::save;
 use crate::purging::{put_and_remove, rationed};
 use crate::quotas::{KB, check, limit, put, refused, two_sets, usage, user};
 use crate::shelf::violation;
+use crate::successors::save;
 
 #[test]
 fn a_copy_that_a_restore_saves_does_not_purge_its_source() {

@@ -3,7 +3,7 @@
 use futures::future::try_join_all;
 use tidewater_protocol::rack::NameRack;
 use tidewater_protocol::{GroupId, NodeId, NodeKind};
-use tidewater_simulator::cluster::PATIENCE;
+use tidewater_simulator::cluster::TIMEOUT;
 use tidewater_simulator::sim::Death;
 
 use crate::shelf::{Shelf, violation};
@@ -26,7 +26,7 @@ async fn name_racks(shelf: &Shelf<'_>, racks: u32) -> Outcome {
         let exposed = status.storage.first().map(|health| health.exposed_volumes);
         (is_named && exposed == Some(0)).then_some(()).ok_or(format!("{exposed:?} are exposed"))
     };
-    shelf.world.until(PATIENCE, is_spread).await
+    shelf.world.until(TIMEOUT, is_spread).await
 }
 
 #[test]

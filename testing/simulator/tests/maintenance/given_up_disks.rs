@@ -12,7 +12,7 @@ use tidewater_protocol::registry::{ConfirmDisks, DiskStatus, Drain, ListDisks, S
 use tidewater_protocol::volume::{DiskAt, GetVolumes};
 use tidewater_protocol::{Entry, GroupId, RegionId, Role, RpcError};
 use tidewater_simulator::check::Violation;
-use tidewater_simulator::cluster::{Node, PATIENCE};
+use tidewater_simulator::cluster::{Node, TIMEOUT};
 use tidewater_simulator::sim::Death;
 
 use crate::last_copies::until_health;
@@ -83,7 +83,7 @@ async fn pause_until_given_up(shelf: &Shelf<'_>, region: RegionId, nodes: &[Node
         let left = on(nodes, disks.map_err(|it| it.to_string())?);
         left.is_empty().then_some(()).ok_or(format!("{left:?} are left"))
     };
-    shelf.world.until(PATIENCE, are_forgotten).await
+    shelf.world.until(TIMEOUT, are_forgotten).await
 }
 
 fn resume(nodes: &[Node]) {
@@ -111,8 +111,8 @@ async fn drain_and_destroy(shelf: &Shelf<'_>, nodes: &[Node]) -> Outcome {
         (disks.len() == nodes.len()).then_some(()).ok_or("they are not back")?;
         admin.call_leader(GroupId::Registry, &call).await.map_err(|it| it.to_string())?
     };
-    shelf.world.until(PATIENCE, begin).await?;
-    shelf.world.until(PATIENCE, async || can_be_switched_off(&admin, nodes).await).await?;
+    shelf.world.until(TIMEOUT, begin).await?;
+    shelf.world.until(TIMEOUT, async || can_be_switched_off(&admin, nodes).await).await?;
     nodes.iter().for_each(|node| shelf.destroy(node));
     Ok(())
 }

@@ -15,7 +15,7 @@ use tidewater_protocol::{
     Role, User, VolumeId,
 };
 use tidewater_simulator::check::Violation;
-use tidewater_simulator::cluster::{Node, PATIENCE, Shape};
+use tidewater_simulator::cluster::{Node, Shape, TIMEOUT};
 use tidewater_simulator::sim::{Death, Files, Harm, Route, Trouble};
 
 use crate::given_up_disks::first_span;
@@ -48,7 +48,7 @@ pub async fn until_health(
         let health = shelf.client(region).space().await.map_err(|it| it.to_string())?;
         holds(&health).then_some(()).ok_or(format!("region {region} has {health:?}"))
     };
-    shelf.world.until(PATIENCE, look).await
+    shelf.world.until(TIMEOUT, look).await
 }
 
 /// Saves `/bad`, with a span in every volume whose pages match their checksums but not the span's CRC
@@ -186,7 +186,7 @@ async fn until_sound_but_for_volumes_on(shelf: &Shelf<'_>, node: &Node) -> Resul
         any_left.set(!problems.is_empty());
         problems.iter().all(is_there).then_some(()).ok_or(format!("{problems:#?}"))
     };
-    shelf.world.until(PATIENCE, look).await.map(|()| any_left.get())
+    shelf.world.until(TIMEOUT, look).await.map(|()| any_left.get())
 }
 
 #[test]

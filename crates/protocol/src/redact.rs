@@ -1,7 +1,7 @@
 //! What a user is told of a file that they may not read.
 //!
 //! Storage nodes know nothing of owners: to know a file's id is to be allowed to read it. So such a user
-//! gets neither the contents nor the id, but a *veiled* id, from which the real one cannot be worked out.
+//! gets neither the contents nor the id, but a *redacted* id, from which the real one cannot be worked out.
 //! A user who may not write the file either gets only a few bits of that: see [`FileId::masked`].
 
 use crate::block::hash;
@@ -12,40 +12,40 @@ use crate::{
 };
 
 /// It is the top bit of an id's birth, so no real id has it.
-const VEILED: u128 = 1 << 127;
+const REDACTED: u128 = 1 << 127;
 
-/// The next bit, which a veiled id has if masking has changed it.
+/// The next bit, which a redacted id has if masking has changed it.
 const MASKED: u128 = 1 << 126;
 
-/// The bits of a veiled id's hash that masking keeps: the two that an inode number lacks, and 18 more. So two versions
+/// The bits of a redacted id's hash that masking keeps: the two that an inode number lacks, and 18 more. So two versions
 /// of a file look alike once in a million times, and 2^44 ids fit each, which can be tried only by asking a node.
 const UNMASKED: u64 = 0b11 << 62 | ((1 << 18) - 1);
 
 impl FileId {
     /// Tells this file from others, and opens nothing. It keeps the home, which a user who may only
-    /// append must know. An id that is veiled already stays as it is.
-    pub fn veiled(self) -> FileId {
-        match u128::from_be_bytes(self.0) & VEILED {
+    /// append must know. An id that is redacted already stays as it is.
+    pub fn redacted(self) -> FileId {
+        match u128::from_be_bytes(self.0) & REDACTED {
             0 => {
                 let shown =
                     FileId::new(self.home(), Time::ZERO, hash(&self.random().to_le_bytes()));
-                FileId((VEILED | u128::from_be_bytes(shown.0)).to_be_bytes())
+                FileId((REDACTED | u128::from_be_bytes(shown.0)).to_be_bytes())
             }
             _ => self,
         }
     }
 
-    /// A veiled id that only tells the versions of `inode` apart. With whole hashes of *n* ids, one of
+    /// A redacted id that only tells the versions of `inode` apart. With whole hashes of *n* ids, one of
     /// those could be found by 2^64 / *n* guesses that no node sees.
     pub fn masked(self, inode: InodeNumber) -> FileId {
-        let (veiled, mask) = (u128::from_be_bytes(self.veiled().0), u128::from(!UNMASKED));
-        let masked = veiled & !mask | u128::from(inode.0) & mask;
-        FileId(if masked == veiled { veiled } else { masked | MASKED }.to_be_bytes())
+        let (redacted, mask) = (u128::from_be_bytes(self.redacted().0), u128::from(!UNMASKED));
+        let masked = redacted & !mask | u128::from(inode.0) & mask;
+        FileId(if masked == redacted { redacted } else { masked | MASKED }.to_be_bytes())
     }
 
     /// Whether the two stand for the same id, as far as they show it.
     pub fn is_like(self, other: FileId) -> bool {
-        let [a, b] = [self, other].map(|it| u128::from_be_bytes(it.veiled().0));
+        let [a, b] = [self, other].map(|it| u128::from_be_bytes(it.redacted().0));
         let hidden = if (a | b) & MASKED == 0 { 0 } else { MASKED | u128::from(!UNMASKED) };
         (a ^ b) & !hidden == 0
     }
@@ -54,20 +54,20 @@ impl FileId {
     fn hidden_from(self, user: &User, access: Access, inode: InodeNumber) -> FileId {
         match is_closed_to(user, Kind::File, access) && !access.allows(user, Access::WRITE) {
             true => self.masked(inode),
-            false => self.veiled(),
+            false => self.redacted(),
         }
     }
 
-    /// What the reader of a [slice](crate::slice) knows this record by. It is veiled too, but unlike a veiled id it
+    /// What the reader of a [slice](crate::slice) knows this record by. It is redacted too, but unlike a redacted id it
     /// differs between the attempts that a writer makes with one key.
     pub fn alias(self) -> FileId {
-        FileId::new(self.home(), Time::ZERO, hash(&self.0)).veiled()
+        FileId::new(self.home(), Time::ZERO, hash(&self.0)).redacted()
     }
 }
 
 impl FileStat {
     /// Takes out the id, whatever the file's permissions say.
-    pub fn veil_anyway(&mut self, user: &User) {
+    pub fn redact_anyway(&mut self, user: &User) {
         self.id = self.id.hidden_from(user, self.access, self.inode());
     }
 }
@@ -82,10 +82,10 @@ impl DirId {
 /// The value of a read.
 pub trait Redact {
     /// Takes out what would let `user` read a file against its permissions.
-    fn veil(&mut self, user: &User);
+    fn redact(&mut self, user: &User);
 }
 
-/// Whether a file is veiled. An owner could change the permissions, and a file that is run has to be read.
+/// Whether a file is redacted. An owner could change the permissions, and a file that is run has to be read.
 pub fn is_closed_to(user: &User, kind: Kind, access: Access) -> bool {
     kind == Kind::File
         && !access.is_owned_by(user)
@@ -94,12 +94,12 @@ pub fn is_closed_to(user: &User, kind: Kind, access: Access) -> bool {
 }
 
 impl Redact for Found {
-    fn veil(&mut self, user: &User) {
+    fn redact(&mut self, user: &User) {
         self.hide_pieces();
         if let Entry::File(file) = &self.entry
             && is_closed_to(user, file.contents.kind(), file.access)
         {
-            self.veil_anyway(user);
+            self.redact_anyway(user);
         }
     }
 }
@@ -113,7 +113,7 @@ impl Found {
     }
 
     /// Takes out what would let `user` read the file, whatever its permissions say.
-    pub fn veil_anyway(&mut self, user: &User) {
+    pub fn redact_anyway(&mut self, user: &User) {
         if let Entry::File(file) = &mut self.entry {
             let (inode, may_lock) = (file.inode(), file.access.allows(user, Access::WRITE));
             let fork = file.version().fork.filter(|_| may_lock).map_or(0, |it| it.0);
@@ -130,47 +130,47 @@ impl Found {
 }
 
 impl Redact for Whereabouts {
-    fn veil(&mut self, user: &User) {
+    fn redact(&mut self, user: &User) {
         if let Whereabouts::Here(found) | Whereabouts::Ended(found, ..) = self {
-            found.veil(user);
+            found.redact(user);
         }
-        if let Whereabouts::Ended(.., heirs) | Whereabouts::Moved(.., heirs) = self
+        if let Whereabouts::Ended(.., successors) | Whereabouts::Moved(.., successors) = self
             && !user.is_root()
         {
-            heirs.clear();
+            successors.clear();
         }
     }
 }
 
 impl Redact for Listed {
-    fn veil(&mut self, user: &User) {
+    fn redact(&mut self, user: &User) {
         if let Listed::File(file) = self
             && is_closed_to(user, file.kind, file.access)
         {
-            file.veil_anyway(user);
+            file.redact_anyway(user);
         }
     }
 }
 
 impl Redact for Page {
-    fn veil(&mut self, user: &User) {
-        self.entries.veil(user);
+    fn redact(&mut self, user: &User) {
+        self.entries.redact(user);
     }
 }
 
 /// A version is restored by its name and time, so nobody needs its id.
 impl Redact for RemovedPage {
-    fn veil(&mut self, user: &User) {
+    fn redact(&mut self, user: &User) {
         for (.., listed) in &mut self.entries {
             if let Listed::File(file) = listed {
-                file.veil_anyway(user);
+                file.redact_anyway(user);
             }
         }
     }
 }
 
 impl Redact for Directory {
-    fn veil(&mut self, user: &User) {
+    fn redact(&mut self, user: &User) {
         if !self.access.allows(user, Access::READ) {
             self.xattrs = Xattrs::default();
         }
@@ -199,9 +199,9 @@ mod tests {
     #[test]
     fn masking_changes_nothing_that_an_inode_number_gives_away() {
         for id in (0..100).map(id) {
-            assert_eq!(id.masked(InodeNumber::of(id)), id.veiled());
+            assert_eq!(id.masked(InodeNumber::of(id)), id.redacted());
             let shown = id.masked(InodeNumber(5));
-            assert_eq!([shown.masked(InodeNumber(5)), shown.veiled()], [shown; 2]);
+            assert_eq!([shown.masked(InodeNumber(5)), shown.redacted()], [shown; 2]);
             assert!(shown.is_like(id) && shown.is_like(id.masked(InodeNumber(1 << 40))));
             assert!(!shown.is_like(self::id(100)) && !id.is_like(self::id(100)));
         }
