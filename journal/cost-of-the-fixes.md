@@ -101,3 +101,101 @@ From afar, the range of the three runs' medians, in ms:
 | | 9a4582df | 323-326 | 327-329 | 215 | 108-109 | 110 |
 | `--cache 1s` | f470ff93 | 108-112 | 215-216 | 107 | 0.1 | 0.9-1.1 |
 | | 9a4582df | 218-219 | 218 | 108 | 0.3-0.4 | 1.9-2.3 |
+
+## From ec2acdd3 to f440c678
+
+Between them lie the next bug fixes, the new write request and the deletion of the read lease. They were measured only together.
+The two took turns, the old one first, three runs each and no warm-up round, on an otherwise idle virtual machine with 32 AMD EPYC cores and 128 GiB.
+Both were built by `cargo build --release --locked`, with their data on tmpfs. Every run is here. No call failed, and no answer was wrong.
+
+The first try, at c436b0ba, did not compile: the mount used a macro that only a build of the whole workspace turns on. f440c678 mends that.
+
+### The crowd
+
+    scripts/bench-crowd BINARY --clients 40000 --rates 160000,200000 --seconds 10 --touch 30
+
+All that was offered was served. The host delayed the machine's cores by 0.6 to 1.3 s in a whole run, less than in any run above. The servers have 16 cores.
+
+| Calls a second | Build | Bounds missed, of 33 | `stat`: median, slowest 1%, ms | µs a call: metadata, storage, load | Cores: metadata, storage |
+|---|---|---|---|---|---|
+| 160,000 | ec2acdd3 | **6** | 3.1, 9.8 | 63.1, 17.9, 40.2 | 10.1, 2.9 |
+| | | 0 | 2.9, 6.6 | 63.7, 14.1, 40.9 | 10.2, 2.3 |
+| | | 0 | 3.0, 6.6 | 64.9, 14.9, 42.1 | 10.4, 2.4 |
+| | f440c678 | 0 | 3.0, 6.6 | 63.0, 14.2, 40.6 | 10.1, 2.3 |
+| | | 0 | 2.9, 6.3 | 62.9, 14.5, 37.3 | 10.1, 2.3 |
+| | | 0 | 2.9, 6.6 | 63.2, 13.8, 38.6 | 10.1, 2.2 |
+| 200,000 | ec2acdd3 | **16** | 4.3, 19.9 | 53.0, 17.7, 40.3 | 10.6, 3.5 |
+| | | 0 | 3.3, 8.8 | 52.6, 12.9, 38.9 | 10.5, 2.6 |
+| | | 0 | 3.4, 8.2 | 52.4, 13.9, 37.4 | 10.5, 2.8 |
+| | f440c678 | **1** | 3.5, 9.0 | 52.3, 13.1, 38.8 | 10.5, 2.6 |
+| | | **2** | 3.6, 9.4 | 53.4, 13.6, 36.4 | 10.7, 2.7 |
+| | | **9** | 4.0, 12.3 | 55.2, 14.0, 39.2 | 11.0, 2.8 |
+
+**The new build kept every bound at 160,000 in all three runs, and at 200,000 in none.** Each miss was a `stat` or an `open` whose slowest 1% took 10 to 13 ms, against a bound of 10. We tried no rate between the two, and no run longer than 10 s.
+
+The old build kept the bounds at both rates in two runs of three. Its bad run was the machine's first, and the load itself was late in it: the slowest 1% of calls went out 3.1 and 7.6 ms late, against 1.3 to 1.5 ms in all others.
+The ranges of the waits and of the costs overlap, so these runs show neither a gain nor a loss. Without that first run the new build would be the slower at 200,000, so a small loss there is possible.
+
+Setting up the cluster and its tree took 16, 18 and 15 s, against 22, 21 and 20 s with the old build.
+
+### Mounts
+
+This ran on a second machine of the same kind. Its host delayed the old build's runs by 27, 9 and 2 s, and the new build's by 28, 7 and 3 s. Each cell has the three runs in order.
+The cluster was `dev up --rtt 60,100,150 --storage-nodes 4 --disk-size 8GiB`, with two mounts in the primary and one 100 ms from it.
+
+We expected two costs: each `fstat` of an open file now reads `/proc`, and a redirected output takes one more write. An ordinary user repeated each call below for 2 s, and at least ten times. The shell's lines ran by `sh -c`, on new names. These are medians:
+
+| Call | Mount | ec2acdd3 | f440c678 |
+|---|---|---|---|
+| `fstat` of a file open for reading, µs | primary | 77, 56, 63 | **167, 129, 162** |
+| | afar | 51, 47, 46 | **114, 132, 164** |
+| `fstat` of a file being written, µs | primary | 54, 58, 60 | **179, 125, 158** |
+| | afar | 52, 44, 45 | **145, 135, 152** |
+| `echo x > f`, ms | primary | 8.0, 6.9, 6.8 | 7.0, 7.0, 6.3 |
+| | afar | 225, 222, 222 | 223, 219, 222 |
+| `echo x > t; mv t f`, ms | primary | 15.8, 11.9, 13.5 | 12.1, 11.6, 11.4 |
+| | afar | 339, 336, 336 | **436, 435, 437** |
+
+**An `fstat` takes about 0.1 ms more, which is nearly three times as long.** The shell does not wait for the further write, but **a move right after it takes one more round trip to the primary.**
+
+`scripts/bench-afar`, in its form of f440c678 for both builds, in ms:
+
+| Mount | Call | ec2acdd3 | f440c678 |
+|---|---|---|---|
+| plain | save a new file | 220, 219, 219 | 220, 218, 218 |
+| | rewrite | 221, 220, 219 | 221, 219, 221 |
+| | remove | 108, 109, 108 | 108, 108, 108 |
+| | `stat` | 1.1, 1.0, 1.3 | 1.3, 1.2, 1.3 |
+| | open and read | 2.7, 2.7, 2.7 | **3.6, 3.7, 3.2** |
+| untraced | save a new file | 328, 328, 326 | 328, 327, 325 |
+| | rewrite | 330, 329, 329 | 330, 330, 330 |
+| | remove | 216, 217, 216 | 215, 217, 216 |
+| | `stat` | 110, 109, 110 | 109, 110, 109 |
+| | open and read | 111, 111, 110 | 111, 112, 111 |
+| `--cache 1s` | save a new file | 220, 219, 218 | 221, 217, 220 |
+| | rewrite | 220, 218, 219 | 220, 220, 222 |
+| | remove | 108, 108, 109 | 108, 108, 109 |
+| | `stat` | 0.42, 0.30, 0.35 | 0.47, 0.41, 0.31 |
+| | open and read | 2.6, 2.0, 2.2 | **3.3, 3.0, 3.0** |
+
+Opening and reading a small file takes 0.5 to 1 ms more. Python calls `fstat` in it, but we did not measure how much that explains.
+
+`scripts/bench-mount A B --only files mix listing`, on the two mounts in the primary, in calls a second:
+
+| Call | ec2acdd3, 1 process | f440c678 | ec2acdd3, 16 processes | f440c678 |
+|---|---|---|---|---|
+| publish, 4 KiB | 128, 122, 117 | 155, 132, 127 | 985, 1388, 1369 | **1436, 1506, 1514** |
+| move | 141, 157, 156 | **170, 163, 158** | 237, 253, 247 | **274, 277, 259** |
+| move and `fsync` | 145, 160, 169 | 173, 171, 167 | 248, 268, 266 | 263, 270, 286 |
+| cold read | 322, 343, 443 | 327, 334, 309 | 3704, 3748, 4450 | 3180, 3985, 3635 |
+| `stat` | 970, 914, 1048 | 1028, 922, 857 | 7312, 6912, 9249 | 6860, 9568, 7905 |
+| publish, 2 MB | 42, 47, 51 | 49, 47, 48 | 202, 224, 269 | 233, 281, 251 |
+| move | 117, 115, 110 | **144, 140, 133** | 186, 174, 229 | 180, 189, 191 |
+| move and `fsync` | 118, 125, 113 | **147, 147, 163** | 217, 222, 244 | 233, 218, 234 |
+| cold read | 99, 117, 105 | 114, 103, 110 | 789, 845, 878 | 817, 840, 872 |
+| `stat` | 1003, 789, 1001 | 946, 882, 810 | 6486, 5940, 6950 | 5746, 5918, 6394 |
+| the main job's mix | 524, 526, 506 | 463, 472, 635 | 4062, 5646, 5938 | 3634, 5688, 5756 |
+| `ls -l` of 1,000 files, cold, in ms | 1182, 1204, 1198 | 1145, 1336, 983 | | |
+| the same again, in ms | 1043, 1110, 909 | 1111, 1226, 888 | | |
+
+Of these 24 pairs of ranges, the five in bold do not overlap. All five are writes, and favour the new build. But chance alone parts one pair in ten, and some of these lines time only a few dozen calls, so that is a hint and no more.
