@@ -18,6 +18,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [one-stop-upgrade](one-stop-upgrade.md): one stop, and no code for old programs
 - [one-write-request](one-write-request.md): a request and a log entry, one list of conditions, explicit options, five stages
 - [giving-up-an-upload](giving-up-an-upload.md): how a refused upload gives its room back
+- [audit-of-the-refusals](audit-of-the-refusals.md): how each refusal is checked for its truth, and a second reading of the changed tests
 - [bound-attributes](bound-attributes.md): attributes that belong to one version's bytes, with nothing of S3 in a shard
 
 ## Metadata

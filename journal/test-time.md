@@ -40,4 +40,20 @@ The suite had grown to 24 minutes, and the aim was 12. `scripts/test` now instal
 
 What would reach it: clusters that scripts share, a shorter lease for tests, and fewer syncs in an idle cluster.
 
+## Scripts in memory, longest first
+
+The scripts now run 48 at a time on `/dev/shm`, where 18 ran on the disk. That stage went from about 14 minutes to 8. **The whole still misses its 12 minutes**, since the phases follow each other:
+
+| Phase, in a clean clone on 32 cores | Seconds | What limits it |
+|---|---|---|
+| Build and lints | 399 | The cores, and then a chain of crates. An audit ran beside it |
+| The simulator | 590 | The cores: over 160 core-minutes for `simulated` alone. Then one seed can run on by itself, as one of `catches_accept_late_prepare` did for minutes |
+| End-to-end tests | 390 | Real time, and a tail of the longest tests |
+| Scripts | 481 | The cores, of which their nodes keep 17 busy |
+
+So the work itself is more than 12 minutes of this machine, and no order of stages reaches the aim. Not tried: a higher level of optimisation for the simulator alone, and stopping a search's other seeds once one has caught its bug.
+
+**Two traps.** A build of the whole workspace has more features of the dependencies than the README's build, which so failed to compile while every test passed. The lints now check it by itself.
+And three scripts that we had taken for unsteady each had a cause: [4260](bugs/4260-get-r-blocked-the-runtime-on-a-slow-disk.md), [4261](bugs/4261-a-slow-move-into-a-quota-was-confirmed-uncounted.md) and [4262](bugs/4262-a-test-of-read-ahead-counted-the-scrub.md). Two of those were the product's.
+
 A cold release build with thin LTO took 128 s on 32 quiet cores, where fat LTO took 8 minutes on a busy machine.

@@ -75,6 +75,16 @@ The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full q
 - With a full quota on `/`, root cannot revoke an S3 key whose file was moved away. By reading, `fs.copy(recursive=True)` skips files that move meanwhile.
 - A failed `fs.transaction` saves some partitions of a DuckDB `COPY`, and pyarrow's `delete_matching` is not undone.
 
+## Left by the refusals
+
+Two fresh testers found nine bugs in and around these fixes: 4380 to 4382, and 4400 to 4405. Five came from the fixes, and one of those lost data (4400). No number or test covers the following.
+
+- **Not run against by a tester:** killed mappers (4161), the refusals of 3100, 3422 and 3423, `umount -fl`, promotion, the upgrade, and the split write request, which was only read.
+- **Fixes with no test that was seen to fail:** a note's flag that keeps an upload at a mount's exit, the wait for a first catch-up in 2419, 3440, 4010 and 4011. No test replays 4381's move from an old log.
+- **Failures that nobody has explained,** all with unoptimised builds at a load of 200 to 500. `three_regions_are_whole_after_an_upgrade_with_no_reboot…` failed once, and its output was lost. The set-up of 2419's script was refused once. Trial runs of 4260's script could not tell, ten times. One round of the audit's `retried-objects` was flagged by its older model, and its record was cut short.
+- **Wrong, with no script:** a caller outside the mount's pid namespace gets the old length from `stat` of an open bind-mounted file. 3610 still compares only lengths for old objects and range copies. A `tidewater put` that outlasts the retention loses a pruned prefix (3581). Before Linux 6.15 a mapper's death can be missed.
+- **Seen, not followed up:** an upload that a later mount takes up stays counted as unsaved. After another mount edits a running output in place, its own mount may not move it until the close.
+
 ## Fixes that no tester has run against
 
 - Only read: 2704, 2766, 2831 to 2833, 2841, 3004, 3007 to 3009, 3140, 3146, 3242, 3243, 3281, 3300, 3301, 3334, 3401, 3420, 3461 and 3481.
