@@ -29,14 +29,15 @@ Each had `--duration 4m`, on 32 cores that others were using too.
 |---|---|---|---|---|---|
 | 868621 | `4a1be37d` | two sets, small logs | | | Could not tell. At a load of 570 it got about one core, and a `sync --contents` of its set-up timed out before any fault. |
 | 868621 | `4a1be37d` | the same | 86,476 | 18 | I1 held, which [4016](bugs/4016-import-narrowed-a-copy-before-its-save.md) had broken on this seed. All 47 alarms were 3161, whose fix that commit lacks. |
+| 645736 | `4c841297` | two sets | 121,528 | 20 | Every promise that it checked held. It met 48 refusals of open outputs. A first start was ended after a minute, since it had an older Python package. |
 
 ## The second reading
 
-It covers each test that was changed or deleted between `ec2acdd3` and `0adb63ff`. Most changes follow an interface, or turn a demand for service into one for the refusal that was decided on. These did not:
+It covers each test that was changed or deleted between `ec2acdd3` and `e7c39489`. Most changes follow an interface, or turn a demand for service into one for the refusal that was decided on. These did not:
 
 | Test | What was weaker | Outcome |
 |---|---|---|
-| `keeper/shelf.rs` | Every scenario ran as an admin, so none had the role of a mount. | Mended. Only those with quotas or purges do. |
+| `keeper/shelf.rs` | Every scenario ran as an admin, so none had the role of a mount. | Mended. Only those with quotas or purges do, and those that are expected to fail. |
 | 2736 | It passed if a write succeeded and was lost. It had demanded an error. | Mended. |
 | 1381 | It turned repair off, for a cause that was only guessed. | Undone. |
 | 3108, both | As tests of a limit, they passed without the wait. | Mended. |
