@@ -1,6 +1,6 @@
 # 303: what `/proc` did not show was taken for success
 
-**Showed.** `303-close-succeeds-when-mount-lacks-descriptors.py` and `303-killed-writer-saved-without-ptrace.py`.
+**Showed.** `4420-killed-writer-is-saved-when-mount-lacks-descriptors.py` and `303-killed-writer-saved-without-ptrace.py`.
 
 **Cause.** A process that could not be looked at counted as gone, so its close saved nothing and its death went unnoticed. A hidden exit status reads as 0.
 
