@@ -13,6 +13,7 @@ use tokio::sync::watch;
 
 use crate::layout::Applied;
 use crate::reads::{ReadState, ReadVoteTable};
+use crate::seat_table::SeatTable;
 use crate::{Clock, Seats};
 
 /// A machine and its state, and how far they have come.
@@ -66,6 +67,7 @@ pub struct Shared<M> {
     /// By number, so that finding one writes to no memory that threads share.
     groups: Box<[OnceLock<Arc<Group<M>>>]>,
     pub seats: watch::Sender<Seats>,
+    pub seat_table: SeatTable,
     /// By number too, and close together, since they are read all at once.
     safe_ns: Box<[AtomicU64]>,
     /// Rung whenever the safe time of any group has changed, and whenever a seal has been shown.
@@ -91,6 +93,7 @@ impl<M> Shared<M> {
             clock: Clock::new(),
             groups,
             seats,
+            seat_table: SeatTable::new(last as usize + 1),
             safe_ns,
             safe_times,
             sealed,

@@ -245,12 +245,25 @@ impl<M: Machine> Host<M> {
         let shared = &self.0.shared;
         self.leader(group).is_some()
             && !shared.is_disk_hung.load(Relaxed)
-            && shared.group(group).is_ok_and(|it| it.standing.lock().admit_reader().is_ok())
+            && shared.seat_table.admits_readers(group)
     }
 
     /// The group's leader, as far as this node knows.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
-        self.0.shared.seats.borrow().get(&group)?.leader
+        self.0.shared.seat_table.leader(group)
+    }
+
+    /// The highest [term jump](crate::RoleState::term_jump) of any group that is held here.
+    pub fn term_jump(&self) -> u64 {
+        self.0.shared.seat_table.term_jump()
+    }
+
+    /// What [`Host::committed`] says of one group, without a turn of the driver. It covers each proposal that has been answered.
+    pub fn committed_in(&self, group: GroupId) -> Option<(u64, u64)> {
+        let applied = self.0.shared.group(group).ok()?.standing.lock().applied;
+        let is_blank = applied.index == 0;
+        (!is_blank && !self.0.shared.seat_table.has_diverged(group))
+            .then_some((applied.term, applied.index))
     }
 
     /// Has every group that this node leads *seal* a time of `at_least` or later: promise that no

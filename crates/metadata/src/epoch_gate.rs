@@ -38,7 +38,7 @@ impl EpochGate {
             node: node.clone(),
             epoch: node.map().epoch,
             clock: of_node(|node| stamp(node.host.clock())),
-            term_jump: of_node(|node| match node.term_jump() {
+            term_jump: of_node(|node| match node.host.term_jump() {
                 0 => Bytes::new(),
                 term_jump => Bytes::copy_from_slice(&term_jump.to_le_bytes()),
             }),

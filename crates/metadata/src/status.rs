@@ -23,15 +23,9 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
-    /// See [`Welcome::term_jump`].
-    pub fn term_jump(&self) -> u64 {
-        self.host.seats().borrow().values().map(|it| it.term_jump).max().unwrap_or_default()
-    }
-
     async fn hello(self: Arc<Self>, _: Context, hello: Hello) -> Result<Welcome, RpcError> {
-        let (map, seats) = (self.map(), self.host.seats());
-        let leaders =
-            seats.borrow().iter().filter_map(|(&group, it)| Some((group, it.leader?))).collect();
+        let (map, groups) = (self.map(), self.shards.groups());
+        let leaders = groups.filter_map(|group| Some((group, self.host.leader(group)?))).collect();
         let lags = |&group: &_| {
             !self.host.keeps_up(group) && map.replicas(group, self.region).contains(&self.id)
         };
@@ -41,7 +35,7 @@ impl Node {
             clock: self.read_clock()?,
             mark: self.tide.borrow().mark(),
             leaders,
-            term_jump: self.term_jump(),
+            term_jump: self.host.term_jump(),
         })
     }
 

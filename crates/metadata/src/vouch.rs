@@ -101,7 +101,7 @@ async fn tell_of_entries(node: &Node) {
     }
 }
 
-pub async fn testimony(node: &Node) -> Result<TellWitness, RpcError> {
+async fn testimony(node: &Node) -> Result<TellWitness, RpcError> {
     let milestones = |committed| Milestones { committed, ..Milestones::default() };
     let groups =
         node.host.committed().await?.into_iter().map(|(group, it)| (group, milestones(it)));

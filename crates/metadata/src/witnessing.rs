@@ -4,18 +4,19 @@
 //! lose their last second unnoticed. This fills the gap from a storage node's memory. A write waits for no disk, and not
 //! at all while no storage node answers promptly.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::NodeKind;
-use tidewater_protocol::witness::BriefWitness;
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use parking_lot::Mutex;
+use tidewater_protocol::witness::{BriefWitness, Milestones, Testimony};
+use tidewater_protocol::{GroupId, HashSet, NodeKind};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
-use crate::vouch::testimony;
 
-/// How long a write waits for its witness. A guess, far above a round trip within a region.
+/// How long writes wait for a call to a witness. A guess, far above a round trip within a region.
 const TIMEOUT: Duration = Duration::from_millis(20);
 
 /// How long a call may take before another node is tried, and the pause once all have failed. Guesses.
@@ -24,32 +25,54 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Witnessing {
-    /// How many writes have asked for a witness, and how many of those have had one.
-    asked: watch::Sender<u64>,
+    asked: Mutex<Asked>,
+    has_news: Notify,
+    /// How many of the writes that have asked have had a witness.
     heard: watch::Sender<u64>,
+}
+
+#[derive(Default)]
+struct Asked {
+    writes: u64,
+    /// Those that decided the writes of which no call has told yet.
+    groups: HashSet<GroupId>,
 }
 
 /// In `heard`, this lets all writes pass.
 const NOBODY_ANSWERS: u64 = u64::MAX;
 
 impl Witnessing {
-    /// Returns once a storage node knows of all that this node has applied, unless none answers in time.
-    pub async fn until_heard(&self) {
-        self.asked.send_modify(|it| *it += 1);
-        let (number, mut heard) = (*self.asked.borrow(), self.heard.subscribe());
-        if timeout(TIMEOUT, heard.wait_for(|&it| it >= number)).await.is_err() {
-            self.heard.send_replace(NOBODY_ANSWERS);
-        }
+    /// Returns once a storage node knows of all that this node has applied of `group`, unless none answers in time.
+    pub async fn until_heard(&self, group: GroupId) {
+        let number = {
+            let asked = &mut *self.asked.lock();
+            asked.groups.insert(group);
+            asked.writes += 1;
+            asked.writes
+        };
+        self.has_news.notify_one();
+        _ = self.heard.subscribe().wait_for(|&heard| heard >= number).await;
     }
 }
 
 /// Makes one call at a time, for all the writes that wait. It keeps to a storage node for as long as that is prompt.
 pub async fn run(node: Arc<Node>) {
-    let (heard, mut asked) = (&node.witnessing.heard, node.witnessing.asked.subscribe());
+    let Witnessing { asked, has_news, heard } = &node.witnessing;
     let (mut turn, mut failures) = (node.id.0 as usize, 0);
     let (mut map_version, mut witnesses) = (0, Vec::new());
-    while asked.changed().await.is_ok() {
-        let (number, map) = (*asked.borrow_and_update(), node.map());
+    // They stay here until a witness has heard of them.
+    let (mut groups, mut first_try) = (HashSet::default(), None);
+    loop {
+        has_news.notified().await;
+        let number = {
+            let asked = &mut *asked.lock();
+            groups.extend(asked.groups.drain());
+            asked.writes
+        };
+        if groups.is_empty() {
+            continue;
+        }
+        let map = node.map();
         if std::mem::replace(&mut map_version, map.version) != map.version {
             witnesses = map.nodes_in(node.region, NodeKind::Storage).map(|(id, _)| id).collect();
         }
@@ -57,22 +80,45 @@ pub async fn run(node: Arc<Node>) {
             heard.send_replace(NOBODY_ANSWERS);
             continue;
         };
-        let began = tokio::time::Instant::now();
-        let call =
-            async { node.call_node(witness, &BriefWitness(testimony(&node).await?.0)).await };
-        let has_heard = timeout(CALL_TIMEOUT, call).await == Ok(Ok(()));
-        let is_prompt = has_heard && began.elapsed() < TIMEOUT;
+        let began = *first_try.get_or_insert_with(Instant::now);
+        let news = BriefWitness(testimony(&node, &groups));
+        let mut call = pin!(node.call_node(witness, &news));
+        let (has_heard, is_prompt) = match timeout(TIMEOUT, &mut call).await {
+            Ok(reply) => (reply.is_ok(), reply.is_ok()),
+            Err(_) => {
+                heard.send_replace(NOBODY_ANSWERS);
+                (timeout(CALL_TIMEOUT - TIMEOUT, call).await == Ok(Ok(())), false)
+            }
+        };
         (turn, failures) =
             (turn + usize::from(!is_prompt), if has_heard { 0 } else { failures + 1 });
         if is_prompt {
             heard.send_replace(number);
-        } else if !has_heard {
-            asked.mark_changed();
         }
-        if failures >= witnesses.len() {
+        if has_heard {
+            groups.clear();
+            first_try = None;
+        } else if failures >= witnesses.len() {
             heard.send_replace(NOBODY_ANSWERS);
-            asked.mark_unchanged();
             sleep(RETRY_PAUSE).await;
+        } else {
+            if began.elapsed() >= TIMEOUT {
+                heard.send_replace(NOBODY_ANSWERS);
+            }
+            has_news.notify_one();
         }
     }
+}
+
+/// A transaction has entries in the logs of its shards too, and only its driver knows which those are.
+fn testimony(node: &Node, deciding: &HashSet<GroupId>) -> Testimony {
+    let has_transaction = deciding.contains(&GroupId::Coordinator);
+    let groups = node.shards.groups().filter(|group| has_transaction || deciding.contains(group));
+    let groups = groups.filter_map(|group| {
+        Some((
+            group,
+            Milestones { committed: node.host.committed_in(group)?, ..Default::default() },
+        ))
+    });
+    Testimony { groups: groups.collect(), ..Testimony::default() }
 }

@@ -73,7 +73,9 @@ fn expire_if_from_lost_history(
     let Some(known) = known_term_jump else { return Ok(()) };
     // Only a leader is sure to have applied its group's last term jump.
     node.require_leader(group)?;
-    if node.host.seats().borrow().get(&group).is_some_and(|seat| seat.term_jump > known) {
+    let has_jumped =
+        || node.host.seats().borrow().get(&group).is_some_and(|it| it.term_jump > known);
+    if node.host.term_jump() > known && has_jumped() {
         request.not_after = Time::ZERO;
     }
     Ok(())

@@ -2,7 +2,7 @@
 
 use tidewater_net::Context;
 use tidewater_protocol::write::Outcome;
-use tidewater_protocol::{Role, RpcError};
+use tidewater_protocol::{GroupId, Role, RpcError};
 
 use super::admit::Admitted;
 use crate::node::Node;
@@ -11,6 +11,7 @@ use crate::primary_lease;
 pub async fn confirm(
     node: &Node,
     context: &Context,
+    group: GroupId,
     Admitted { reserve, quotas, arrival, .. }: Admitted,
     outcome: Outcome,
 ) -> Result<Outcome, RpcError> {
@@ -25,7 +26,7 @@ pub async fn confirm(
         {
             return Err(RpcError::Lost);
         }
-        Box::pin(node.witnessing.until_heard()).await;
+        Box::pin(node.witnessing.until_heard(group)).await;
     }
     // Another region may have been promoted since the request came in.
     if primary_lease::may_confirm(node) { Ok(outcome) } else { Err(RpcError::Lost) }

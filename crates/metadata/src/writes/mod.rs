@@ -47,5 +47,5 @@ async fn write(
         }
     };
     let outcome = log::log(&node, group, mutation, admitted.round).await?;
-    confirm::confirm(&node, &context, admitted, outcome).await
+    confirm::confirm(&node, &context, group, admitted, outcome).await
 }
