@@ -22,6 +22,13 @@ const LONG_ROUND_WRITERS: usize = 24;
 /// A round begins at the coordinator. A shard's own writes wait this much longer, to be logged with its steps.
 pub const STEPS_ARRIVE: Duration = Duration::from_millis(2);
 
+/// How long before its round a forwarded write should arrive. Timers are up to a millisecond late.
+pub const FORWARDING_SLACK: Duration = Duration::from_millis(2);
+
+/// A write that has waited for a round elsewhere, and comes this late, still joins it. A guess: it is then logged before the
+/// round's seal. Otherwise a busy forwarder would cost its writes a second wait.
+const GRACE: Duration = Duration::from_millis(5);
+
 /// Writes are counted over this period and the last.
 const PERIOD: Duration = Duration::from_millis(50);
 
@@ -31,6 +38,9 @@ const FEW_WRITES: u32 = 3;
 
 /// There is a crowd if a period has had writes from this many other clients, which is over one for each round.
 const CROWD_WRITERS: usize = 8;
+
+/// A guess.
+const CROWD_REMEMBERED: Duration = Duration::from_secs(2);
 
 /// How long it is from `now` to the next multiple of `period`.
 pub fn until_next(period: Duration, now: Time) -> Duration {
@@ -47,6 +57,7 @@ pub struct Pace(Mutex<Periods>);
 
 struct Periods {
     ends: Instant,
+    crowded_at: Option<Instant>,
     current: Period,
     last: Period,
 }
@@ -60,7 +71,7 @@ struct Period {
 impl Default for Pace {
     fn default() -> Pace {
         let (current, last) = Default::default();
-        Pace(Mutex::new(Periods { ends: Instant::now(), current, last }))
+        Pace(Mutex::new(Periods { ends: Instant::now(), crowded_at: None, current, last }))
     }
 }
 
@@ -78,12 +89,28 @@ impl Pace {
 
     /// When the first round after `now` begins.
     pub fn next_round(&self, now: Time) -> Instant {
+        Instant::now() + until_next(self.period(), now)
+    }
+
+    /// The round that a write was aimed at, which may just have begun.
+    pub fn aimed_round(&self, now: Time) -> Instant {
+        let period = self.period();
+        let wait = until_next(period, now);
+        Instant::now() + wait - if period - wait < GRACE { period } else { Duration::ZERO }
+    }
+
+    fn period(&self) -> Duration {
         let is_long = self.0.lock().up_to_date().last.occasional_writers >= LONG_ROUND_WRITERS;
-        Instant::now() + until_next(if is_long { LONG_ROUND } else { ROUND }, now)
+        if is_long { LONG_ROUND } else { ROUND }
     }
 
     pub fn has_crowd(&self) -> bool {
         self.0.lock().up_to_date().last.occasional_writers >= CROWD_WRITERS
+    }
+
+    /// The same, but steadier, for clients: a crowd of barely that size comes and goes many times a second.
+    pub fn has_had_crowd(&self) -> bool {
+        self.0.lock().up_to_date().crowded_at.is_some_and(|at| at.elapsed() < CROWD_REMEMBERED)
     }
 }
 
@@ -94,6 +121,9 @@ impl Periods {
             let ended = std::mem::take(&mut self.current);
             self.last = if now < self.ends + PERIOD { ended } else { Period::default() };
             self.ends = now + PERIOD;
+            if self.last.occasional_writers >= CROWD_WRITERS {
+                self.crowded_at = Some(now);
+            }
         }
         self
     }

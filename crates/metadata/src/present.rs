@@ -110,9 +110,21 @@ impl Node {
     pub async fn pass_decisions(&self) -> Result<(), RpcError> {
         let map = self.map();
         let voters = map.replicas(GroupId::Coordinator, self.primary);
-        let time = self.call_any(voters, &LogTime(vec![GroupId::Coordinator])).await;
+        // This node may well be one, and a call to itself would cost two packets.
+        let own = within(TIMEOUT, RpcError::Behind, self.confirmed_time(GroupId::Coordinator));
+        let own = if voters.contains(&self.id) { own.await } else { Err(RpcError::NotHere) };
+        let others = Vec::from_iter(voters.iter().copied().filter(|&it| it != self.id));
+        let time = match own {
+            Ok(time) => Ok(time),
+            Err(_) => self.call_any(&others, &LogTime(vec![GroupId::Coordinator])).await,
+        };
         // The write that waits for this has not been logged, whatever became of the question.
         self.wait_for_clock(time.map_err(|_| RpcError::Behind)?).await
+    }
+
+    async fn confirmed_time(&self, group: GroupId) -> Result<Time, RpcError> {
+        self.host.confirm(group).await?;
+        self.host.read(group, |_, _, now| now)
     }
 
     async fn log_time(
@@ -120,11 +132,7 @@ impl Node {
         _: Context,
         LogTime(groups): LogTime,
     ) -> Result<Time, RpcError> {
-        let host = &self.host;
-        let times = try_join_all(groups.iter().map(|&group| async move {
-            host.confirm(group).await?;
-            host.read(group, |_, _, now| now)
-        }));
+        let times = try_join_all(groups.iter().map(|&group| self.confirmed_time(group)));
         Ok(within(TIMEOUT, RpcError::Behind, times).await?.into_iter().max().unwrap_or_default())
     }
 }

@@ -189,10 +189,10 @@ impl Node {
     }
 
     /// Whether a write to `group` is passed on: always from another region, and in the primary for a client
-    /// that cannot reach the leader.
+    /// that cannot reach the leader, or that has sent it to the node where it reads.
     pub fn must_forward(&self, context: &Context, group: GroupId) -> bool {
         !self.is_primary()
-            || (context.payload == FORWARD
+            || ((context.payload == FORWARD || context.line.is_write_port())
                 && self.host.leader(group).is_some_and(|leader| leader != self.id))
     }
 

@@ -18,6 +18,10 @@ pub enum Bug {
     ReadWithoutConfirming,
     /// The read port confirms a call by an ask that left before the call came.
     JoinEarlierBatch,
+    /// The write port runs a call once for each packet that brings it, so one copy may be refused and another applied.
+    RunWriteFromEachPacket,
+    /// A client takes a write whose datagram is not answered for one that has not run.
+    TakeSilenceForRefusal,
     /// A repeated request is run again.
     ForgetOutcomes,
     /// A read does not wait for the intent on its name.

@@ -66,6 +66,8 @@ pub struct PortCounts {
     pub deferred: u64,
     /// The packets that were garbled or replayed, or had no good ticket.
     pub rejected_packets: u64,
+    /// The writes that came as datagrams.
+    pub writes: u64,
 }
 
 impl PortCounts {
@@ -77,6 +79,7 @@ impl PortCounts {
             handed_over: self.handed_over + other.handed_over,
             deferred: self.deferred + other.deferred,
             rejected_packets: self.rejected_packets + other.rejected_packets,
+            writes: self.writes + other.writes,
         }
     }
 }

@@ -42,8 +42,14 @@ pub async fn admit(
     node.until_calendar_is_right(group).await;
     // The write must come after all that its client has seen.
     node.wait_for_clock(advice.seen).await?;
-    let round = node.pace.admit(request.id.client).then(|| node.pace.next_round(node.now()));
-    if let (Some(round), Op::Save { .. }) = (round, &request.op) {
+    let is_aimed = context.line.is_write_port() || matches!(*context.role, Role::Meta(_));
+    let round = node.pace.admit(request.id.client).then(|| match is_aimed {
+        true => node.pace.aimed_round(node.now()),
+        false => node.pace.next_round(node.now()),
+    });
+    if let (Some(round), Op::Save { .. }) = (round, &request.op)
+        && round > Instant::now()
+    {
         // The saves of a round share their question to the registry.
         Box::pin(sleep_until(round)).await;
     }

@@ -15,7 +15,8 @@ pub async fn confirm(
     Admitted { reserve, quotas, arrival, .. }: Admitted,
     outcome: Outcome,
 ) -> Result<Outcome, RpcError> {
-    if matches!(*context.role, Role::Meta(_)) {
+    let is_near = |id| node.map.read().nodes.get(&id).is_some_and(|it| it.region == node.region);
+    if matches!(*context.role, Role::Meta(from) if !is_near(from)) {
         // Another region holds this answer until all of its shards have reached this time.
         node.seals.want(outcome.time);
     }

@@ -9,6 +9,7 @@
 mod admit;
 mod confirm;
 mod log;
+mod port;
 mod route;
 mod validate;
 
@@ -19,10 +20,11 @@ use tidewater_protocol::write::{Mutate, Outcome};
 use tidewater_protocol::{FsError, RpcError, Timed};
 
 use self::admit::Verdict;
+pub use self::port::news;
 use crate::node::Node;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, write);
+    router.on(node, write).gather_writes(port::Rounds(node.clone()));
 }
 
 async fn write(

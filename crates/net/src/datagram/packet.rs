@@ -137,19 +137,23 @@ pub struct News {
     pub term_jump: u64,
     /// Whether these calls waited in a queue, so that their user should keep only one packet under way.
     pub is_crowded: bool,
+    /// Whether so many clients write through it that an occasional write is best sent as a datagram.
+    pub gathers_writes: bool,
 }
 
 impl News {
     pub(super) fn write(&self, bytes: &mut Vec<u8>) {
         bytes.put_u64_le(self.map_version);
         bytes.put_u64_le(self.term_jump);
-        bytes.put_u8(self.is_crowded.into());
+        bytes.put_u8(u8::from(self.is_crowded) | u8::from(self.gathers_writes) << 1);
     }
 
     pub(super) fn split(body: &[u8]) -> Option<(News, &[u8])> {
         let (mut news, rest) = body.split_at_checked(NEWS_BYTES)?;
         let (map_version, term_jump) = (news.get_u64_le(), news.get_u64_le());
-        Some((News { map_version, term_jump, is_crowded: news.get_u8() & 1 != 0 }, rest))
+        let flags = news.get_u8();
+        let (is_crowded, gathers_writes) = (flags & 1 != 0, flags & 2 != 0);
+        Some((News { map_version, term_jump, is_crowded, gathers_writes }, rest))
     }
 }
 

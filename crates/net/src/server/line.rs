@@ -20,6 +20,7 @@ struct State {
     origin: Option<Origin>,
     machine: Option<IpAddr>,
     is_repeat: bool,
+    is_write_port: bool,
 }
 
 impl Line {
@@ -33,6 +34,15 @@ impl Line {
 
     pub(super) fn of_datagram(machine: IpAddr, is_repeat: bool) -> Line {
         Line(Arc::new(State { machine: Some(machine), is_repeat, ..State::default() }))
+    }
+
+    pub(super) fn of_write(machine: IpAddr) -> Line {
+        Line(Arc::new(State { machine: Some(machine), is_write_port: true, ..State::default() }))
+    }
+
+    /// Whether the call is a write that came as a datagram, and so has waited for its [round](crate::WriteRounds) already.
+    pub fn is_write_port(&self) -> bool {
+        self.0.is_write_port
     }
 
     /// Whether the call is a datagram that has come before, and so should not be counted again.

@@ -29,7 +29,7 @@ pub use budget::Charge;
 use crowd::ConnectionLimiter;
 pub use line::Line;
 use port::Port;
-pub use port::{FastPath, PeerCall, Progress, Reply};
+pub use port::{FastPath, PeerCall, Progress, Reply, WriteRounds};
 pub use returns::Returns;
 pub use router::{Context, Gate, Router, Stamp, decode_call};
 use session::converse;
@@ -47,7 +47,7 @@ const CONNECTION_BYTES: usize = 256 << 20;
 pub struct Server {
     address: String,
     _accepting: Task,
-    _port: Option<Port>,
+    _port: Option<(Port, Option<Task>)>,
 }
 
 impl Server {
@@ -74,9 +74,9 @@ pub fn serve_with_port<F: FastPath>(
 ) -> io::Result<Server> {
     let listener = env.platform().listen(address)?;
     let address = listener.address();
-    let (port, router) = Port::open(env, &address, router, fast_path)?;
+    let (port, writes, router) = Port::open(env, &address, router, fast_path)?;
     let accepting = env.spawn_owned(accept_forever(env.clone(), listener, router));
-    Ok(Server { address, _accepting: accepting, _port: Some(port) })
+    Ok(Server { address, _accepting: accepting, _port: Some((port, writes)) })
 }
 
 async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<Router>) {

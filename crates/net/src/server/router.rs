@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use super::budget::{Budget, Charge};
 use super::shares::Shares;
-use crate::{Frame, Line, Traffic};
+use crate::{Frame, Line, Traffic, WriteRounds};
 
 /// The longest call from a user: twice the save of a file with the most spans. A decoded call can take
 /// twenty times the memory of its bytes.
@@ -71,6 +71,7 @@ pub struct Router {
     pub(crate) poster: Option<(Method, watch::Receiver<Bytes>)>,
     pub(crate) traffic: Arc<Traffic>,
     pub(super) shares: Shares,
+    pub(super) write_rounds: Option<Arc<dyn WriteRounds>>,
 }
 
 impl Router {
@@ -129,6 +130,12 @@ impl Router {
     /// Puts a gate before all handlers.
     pub fn guard(&mut self, gate: impl Gate + 'static) -> &mut Router {
         self.gate = Some(Arc::new(gate));
+        self
+    }
+
+    /// Has the port take writes too, and start them in these `rounds`.
+    pub fn gather_writes(&mut self, rounds: impl WriteRounds) -> &mut Router {
+        self.write_rounds = Some(Arc::new(rounds));
         self
     }
 

@@ -1,4 +1,4 @@
-//! The calls of one connection whose handlers are waiting.
+//! The calls of one connection, or of the write port, whose handlers are waiting.
 //!
 //! `FuturesUnordered` would do, but it allocates for each call, and it wakes its own task whenever it
 //! has polled all that it holds. With one call on a connection that is each time, and wakes another core.
@@ -17,9 +17,9 @@ use super::traffic::Arrival;
 /// The slots that a burst has left behind are given up beyond this many.
 const IDLE_SLOTS: usize = 256;
 
-#[derive(Default)]
-pub struct Waiting {
-    slots: Vec<Slot>,
+/// `A` says whose call each is.
+pub struct Waiting<A = Arrival> {
+    slots: Vec<Slot<A>>,
     free: Vec<usize>,
     bytes: usize,
     woken: Arc<Mutex<Woken>>,
@@ -28,15 +28,15 @@ pub struct Waiting {
 }
 
 /// A call, its size, and its running handler.
-pub struct Started {
-    pub arrival: Arrival,
+pub struct Started<A> {
+    pub arrival: A,
     pub bytes: usize,
     pub handling: Handling,
 }
 
 /// Later calls use the same waker. A wake that was meant for an earlier one only costs a poll.
-struct Slot {
-    call: Option<Started>,
+struct Slot<A> {
+    call: Option<Started<A>>,
     waker: Waker,
 }
 
@@ -63,7 +63,14 @@ impl Wake for SlotWaker {
     }
 }
 
-impl Waiting {
+impl<A> Default for Waiting<A> {
+    fn default() -> Waiting<A> {
+        let (slots, free, bytes, woken, due) = Default::default();
+        Waiting { slots, free, bytes, woken, due }
+    }
+}
+
+impl<A> Waiting<A> {
     pub fn calls(&self) -> usize {
         self.slots.len() - self.free.len()
     }
@@ -73,7 +80,7 @@ impl Waiting {
     }
 
     /// Runs the handler until it ends or waits. [`Waiting::poll_next`] must be called after this.
-    pub fn start(&mut self, call: Started) -> Option<(Arrival, Handled)> {
+    pub fn start(&mut self, call: Started<A>) -> Option<(A, Handled)> {
         let slot = self.free.pop().unwrap_or_else(|| {
             let waker = SlotWaker { slot: self.slots.len(), woken: self.woken.clone() };
             self.slots.push(Slot { call: None, waker: Arc::new(waker).into() });
@@ -85,7 +92,7 @@ impl Waiting {
     }
 
     /// The arrival and the result of a call that has ended.
-    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<(Arrival, Handled)> {
+    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<(A, Handled)> {
         if self.due.is_empty() {
             std::mem::swap(&mut self.due, &mut self.woken.lock().slots);
         }
@@ -106,7 +113,7 @@ impl Waiting {
         Poll::Pending
     }
 
-    fn resume(&mut self, slot: usize) -> Option<(Arrival, Handled)> {
+    fn resume(&mut self, slot: usize) -> Option<(A, Handled)> {
         let Slot { call, waker } = &mut self.slots[slot];
         // tokio makes a task yield after so many operations. If handlers used those up, none would be
         // left for sending their answers.

@@ -44,6 +44,11 @@ impl PortCaller {
     pub async fn call<C: Call>(&mut self, call: &C) -> Result<C::Reply, RpcError> {
         let packet = self.seal(C::METHOD as u8, &codec::encode_message(call));
         self.send(&packet);
+        self.answer::<C>().await
+    }
+
+    /// Waits for the answer to the last call that was sealed.
+    pub async fn answer<C: Call>(&mut self) -> Result<C::Reply, RpcError> {
         let (id, mut result) = (self.calls, None);
         while result.is_none() {
             let mut take = |packet: &mut [u8], _| {
@@ -64,6 +69,11 @@ impl PortCaller {
     /// The packet of a new call. It holds none if the message is too long.
     pub fn seal(&mut self, method: u8, message: &[u8]) -> Vec<u8> {
         self.calls += 1;
+        self.seal_again(method, message)
+    }
+
+    /// A new packet, for a call with the id of the last.
+    pub fn seal_again(&mut self, method: u8, message: &[u8]) -> Vec<u8> {
         let mut packet = CallPacket::default();
         packet.push(CallRef { id: self.calls, method, epoch: PrimaryEpoch(0), message });
         self.session.seal(&mut packet).to_vec()

@@ -50,6 +50,7 @@ mod timeouts;
 mod top;
 mod upgrades;
 mod versions;
+mod write_port;
 
 use std::ops::{ControlFlow, Range};
 

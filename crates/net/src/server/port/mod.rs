@@ -16,6 +16,7 @@ mod peers;
 mod round;
 mod task;
 mod thread;
+mod writes;
 
 use std::io;
 use std::sync::Arc;
@@ -32,6 +33,7 @@ use crate::{Env, Peer, Router, Task};
 use backlog::Backlog;
 pub use outgoing::Reply;
 use round::{Queued, Round};
+pub use writes::WriteRounds;
 
 /// A server's way to answer calls without waiting. Each thread of the port has its own. No method may block.
 pub trait FastPath: Send + 'static {
@@ -108,6 +110,7 @@ struct Shared {
     backlog: Mutex<Backlog<Queued>>,
     /// How many calls are with handlers.
     handed_over: AtomicUsize,
+    writes: writes::Inbox,
 }
 
 /// A port that is open until this is dropped.
@@ -117,13 +120,13 @@ pub(super) enum Port {
 }
 
 impl Port {
-    /// Takes datagrams at the listener's `address`, and adds the issuing of tickets to the router.
+    /// Takes datagrams at the listener's `address`, and adds the issuing of tickets to the router. The task starts the `writes`.
     pub fn open<F: FastPath>(
         env: &Env,
         address: &str,
         mut router: Router,
         fast_path: impl Fn() -> F,
-    ) -> io::Result<(Port, Arc<Router>)> {
+    ) -> io::Result<(Port, Option<Task>, Arc<Router>)> {
         let bind = |port| env.platform().bind_datagrams(address, port);
         // Nodes call each other on sockets of their own, so that they never queue behind clients.
         let (clients, nodes, tickets) = (bind(None)?, bind(Some(0))?, Tickets::new(env));
@@ -138,7 +141,10 @@ impl Port {
             clients,
             backlog: Mutex::default(),
             handed_over: 0.into(),
+            writes: Default::default(),
         });
+        let writes = router.write_rounds.clone();
+        let writes = writes.map(|rounds| env.spawn_owned(writes::run(shared.clone(), rounds)));
         let round = |nodes| Round::new(shared.clone(), nodes, fast_path());
         let port = match shared.clients.fd() {
             None => Port::Task { _task: env.spawn_owned(task::run(round(nodes))) },
@@ -148,6 +154,6 @@ impl Port {
                 Port::Threads { _threads: thread::start(rounds.collect::<Result<_, _>>()?)? }
             }
         };
-        Ok((port, router))
+        Ok((port, writes, router))
     }
 }

@@ -291,6 +291,13 @@ impl<F: FastPath> Round<F> {
     fn serve(&mut self, to: &ReplyTo, calls: Calls<'_>, arrived: Instant) {
         for call in calls {
             self.intake.handle_call(to.caller.ticket(), to.uid);
+            if call.method == Method::Mutate as u8 && self.shared.router.write_rounds.is_some() {
+                match super::writes::take(&self.shared, to, call, arrived) {
+                    Ok(()) => self.counts.writes += 1,
+                    Err(failure) => self.outgoing.replies.fail(call.id, &failure),
+                }
+                continue;
+            }
             let method = Method::from_number(call.method).filter(|it| it.may_go_by_datagram());
             let Some(method) = method else {
                 self.outgoing.replies.decline(call.id);
