@@ -14,7 +14,7 @@ use tidewater_protocol::{Call, HashMap, NodeId, RpcError, codec};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::datagram::{MAX_REPLY_BYTES, News, Ticket};
+use crate::datagram::{Direct, MAX_REPLY_BYTES, News, Outgoing, SentRead, Ticket};
 use crate::link::{
     Expected, Link, PING_INTERVAL, Place, PushHandler, SILENCE, STARVED_SILENCE, Way,
 };
@@ -263,16 +263,32 @@ impl Peer {
     /// Like [`Peer::call`] on lane 0, but a read goes [by datagram](crate::datagram) where it can. Its reply then brings
     /// news in place of a payload. At a crowded server it takes the turn of the user `uid`.
     /// Nothing is sent until the future is polled.
-    pub async fn call_cheaply<C: Call>(
+    pub fn call_cheaply<C: Call>(
         &self,
         call: &C,
         uid: u32,
+    ) -> impl Future<Output = Result<(C::Reply, Option<News>, Bytes), RpcError>> + Send {
+        self.finish_read(call, uid, None)
+    }
+
+    /// Like [`Peer::call_cheaply`], for a call that may have been `sent` already, by this server's [`Peer::direct`].
+    pub async fn finish_read<C: Call>(
+        &self,
+        call: &C,
+        uid: u32,
+        sent: Option<SentRead>,
     ) -> Result<(C::Reply, Option<News>, Bytes), RpcError> {
         let call = frame(FrameKind::Call, call, Bytes::new())?;
-        let way = C::METHOD.may_go_by_datagram().then(|| self.link.way_for_read(false));
+        let way = match &sent {
+            Some(SentRead(open)) => Some(Way::Datagram(open.channel.clone())),
+            None => C::METHOD.may_go_by_datagram().then(|| self.link.way_for_read(false)),
+        };
         match &way {
             Some(Way::Datagram(channel)) => {
-                if let Some((answer, news)) = self.link.call_by_datagram(channel, &call, uid).await
+                let read = || Outgoing::read(call.method, call.message.clone(), uid);
+                let send = || channel.clone().call(read(), Instant::now());
+                if let Some(open) = sent.map(|it| it.0).or_else(send)
+                    && let Some((answer, news)) = self.link.until_answered(open).await
                 {
                     return Ok((read_reply(answer)?.0, Some(news), Bytes::new()));
                 }
@@ -289,6 +305,26 @@ impl Peer {
             channel.expect_long_reply(answer.message.len() > MAX_REPLY_BYTES);
         }
         read_reply(answer).map(|(reply, payload)| (reply, None, payload))
+    }
+
+    /// The way that reads take, while that is by datagram.
+    pub fn direct(&self) -> Option<Direct> {
+        self.link.direct()
+    }
+
+    /// Sends any call as one datagram, which is never repeated. Nothing means that the call has certainly not run, and
+    /// should go over the connection: there is no channel, or no room in it, or the server has said so under its seal.
+    /// If the channel ends meanwhile, that is [`RpcError::Lost`]. A packet that is lost leaves the call waiting for ever.
+    pub async fn call_once<C: Call>(
+        &self,
+        call: &C,
+        uid: u32,
+    ) -> Result<Option<(C::Reply, News)>, RpcError> {
+        let read = Outgoing::read(C::METHOD as u8, codec::encode_message(call), uid);
+        match self.link.call_once(Outgoing { is_once: true, ..read }).await? {
+            Some((answer, news)) => Ok(Some((read_reply(answer)?.0, news))),
+            None => Ok(None),
+        }
     }
 
     /// Gets ready for [`Peer::call_cheaply`] now, and not after the first few reads.

@@ -12,6 +12,7 @@
 //! and `link/datagrams.rs` chooses between that and the connection. See docs/security.md and journal/datagrams.md.
 
 mod channel;
+mod direct;
 mod packet;
 mod repeats;
 mod replay_window;
@@ -23,7 +24,8 @@ mod tests;
 mod tickets;
 mod windows;
 
-pub(crate) use channel::{Channel, Ending, Event};
+pub(crate) use channel::{Channel, Ending, Event, OpenCall, Outgoing};
+pub use direct::{Direct, SentRead};
 pub(crate) use packet::first_packet_bytes;
 pub use packet::{Answer, CallRef, Calls, News, Outcome, PACKET_BYTES, PacketKind, peek};
 pub(crate) use repeats::{Schedule, Signs, Step};

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::select;
 use tidewater_buffers::prefetch;
 use tidewater_protocol::RpcError;
@@ -17,7 +18,10 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{Link, PING_INTERVAL, SILENCE, State};
-use crate::datagram::{Channel, Ending, Event, GetTicket, Schedule, Signs, Step, Ticket};
+use crate::datagram::{
+    Channel, Direct, Ending, Event, GetTicket, News, OpenCall, Outgoing, Schedule, Signs, Step,
+    Ticket,
+};
 use crate::peer::{frame, read_reply};
 use crate::{Frame, FrameKind};
 
@@ -40,6 +44,9 @@ const CROWDED_TIMEOUT: Duration = Duration::from_millis(100);
 /// A queue in the network shows only in a late pong, which counts in the same way until a timely one comes. This outlasts
 /// the rests of a quiet client.
 const LATE_PONG_COUNTS_FOR: Duration = Duration::from_secs(10);
+
+/// While a write that went by datagram is unanswered, its server is probed this often. Most writes end sooner, even from afar.
+const WRITE_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 pub enum Datagrams {
     Unused {
@@ -69,7 +76,7 @@ pub enum Way {
 }
 
 impl State {
-    pub(super) fn channel(&self) -> Option<&Channel> {
+    pub(super) fn channel(&self) -> Option<&Arc<Channel>> {
         match &self.datagrams {
             Datagrams::Open { channel, .. } => Some(channel),
             Datagrams::Unused { .. } | Datagrams::Pending => None,
@@ -131,10 +138,12 @@ impl Link {
     }
 
     /// Whether datagrams get through.
-    pub async fn probe(&self, channel: &Channel) -> bool {
+    pub async fn probe(&self, channel: &Arc<Channel>) -> bool {
         // The probe has no method, so the server declines it.
-        let (heard, probe) = (channel.heard(), Frame::empty(FrameKind::Call, 0));
-        Box::pin(self.call_by_datagram(channel, &probe, 0)).await;
+        let (heard, probe) = (channel.heard(), Outgoing::read(0, Bytes::new(), 0));
+        if let Some(open) = channel.clone().call(probe, Instant::now()) {
+            Box::pin(self.until_answered(open)).await;
+        }
         channel.heard() != heard
     }
 
@@ -172,9 +181,40 @@ impl Link {
         Ok(None)
     }
 
-    /// Sends a call, and repeats it until it is answered or had better go over the connection.
-    pub async fn call_by_datagram(&self, channel: &Channel, call: &Frame, uid: u32) -> Ending {
-        let mut open = channel.call(call, uid)?;
+    /// The channel, while reads take it.
+    pub fn direct(&self) -> Option<Direct> {
+        let state = self.state.lock();
+        state.channel().filter(|_| state.down.is_none()).cloned().map(Direct::new)
+    }
+
+    /// Sends a call by datagram, and never again. Nothing means that it has certainly not run.
+    pub async fn call_once(&self, call: Outgoing) -> Result<Option<(Frame, News)>, RpcError> {
+        let channel = self.state.lock().channel().cloned();
+        let Some(mut open) = channel.and_then(|it| it.call(call, Instant::now())) else {
+            return Ok(None);
+        };
+        // A probe that is late counts toward the link's silence.
+        let channel = open.channel.clone();
+        let probes = async {
+            loop {
+                sleep(WRITE_PROBE_INTERVAL).await;
+                self.probe(&channel).await;
+            }
+        };
+        let event = tokio::select! {
+            biased;
+            event = poll_fn(|context| open.poll_event(context)) => event,
+            never = probes => never,
+        };
+        match event {
+            Event::Ended(Some(answer)) => Ok(Some(answer)),
+            _ if open.was_declined() => Ok(None),
+            _ => Err(RpcError::Lost),
+        }
+    }
+
+    /// Repeats a call until it is answered or had better go over the connection.
+    pub async fn until_answered(&self, mut open: OpenCall) -> Ending {
         let mut schedule = Schedule::new(open.timeout);
         let mut last_sent = open.sent.unwrap_or_else(Instant::now);
         let (mut timer, mut was_silent) =
@@ -196,7 +236,7 @@ impl Link {
                     (schedule, last_sent) = (Schedule::new(open.timeout.max(CROWDED_TIMEOUT)), sent)
                 }
                 None => {
-                    let signs = self.signs_of_life(channel, &schedule, last_sent)?;
+                    let signs = self.signs_of_life(&open.channel, &schedule, last_sent)?;
                     if schedule.is_late() && matches!(signs, Signs::None) {
                         open.handle_silence();
                         was_silent = true;
@@ -210,7 +250,7 @@ impl Link {
                         }
                         Step::UseConnection => return None,
                         Step::Close => {
-                            self.handle_blockage(channel);
+                            self.handle_blockage(&open.channel);
                             return None;
                         }
                     };
@@ -222,6 +262,7 @@ impl Link {
     }
 
     fn handle_blockage(&self, channel: &Channel) {
+        channel.doubt();
         channel.decline_all();
         let datagrams = &mut self.state.lock().datagrams;
         if let Datagrams::Open { .. } = datagrams {

@@ -25,7 +25,6 @@ use tidewater_protocol::{HashMap, NodeId, Role, RpcError};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
-use crate::datagram::Channel;
 use crate::exchange::{End, exchange};
 use crate::outbox::Outbox;
 use crate::{Connection, Env, Frame, FrameKind, Origin};
@@ -185,8 +184,8 @@ impl Link {
     /// Since when the server has owed a sign of life, and given none here, by datagram or to the witness.
     pub fn silent_since(&self) -> Option<Instant> {
         let state = self.state.lock();
-        let since = Some(state.silent_since?).max(state.channel().and_then(Channel::heard));
-        let since = since.max(state.channel().and_then(Channel::busy_until));
+        let since = Some(state.silent_since?).max(state.channel().and_then(|it| it.heard()));
+        let since = since.max(state.channel().and_then(|it| it.busy_until()));
         drop(state);
         since.max(self.witnessed())
     }
@@ -324,8 +323,10 @@ impl Link {
             drop(caller.send(Err(RpcError::Lost)));
         }
         // A server with a crowd closes idle connections, and its tickets outlast those.
-        if let (Some(_), Some(channel)) = (&down, state.channel()) {
-            channel.close();
+        match (&down, state.channel()) {
+            (Some(_), Some(channel)) => channel.close(),
+            (None, Some(channel)) => channel.doubt(),
+            (_, None) => {}
         }
         let last_tried = state.down.as_ref().map_or_else(Instant::now, |down| down.last_tried);
         state.down = down.map(|failure| Down { failure, last_tried });

@@ -184,6 +184,25 @@ async fn no_read_fails_while_datagrams_are_blocked_or_refused_and_they_are_used_
 }
 
 #[tokio::test]
+async fn a_call_that_must_run_once_is_never_repeated_and_says_when_it_cannot_have_run() {
+    let port = Port::new();
+    let once = async || port.peer.call_once(&Count(3), 0).await;
+    assert_eq!(once().await, Ok(None));
+    port.until_by_datagram().await;
+    assert_eq!(once().await, Ok(Some((counted(3), NEWS))));
+
+    // The probes are answered meanwhile, and a repeat would be too.
+    port.switches.to_lose.store(1, SeqCst);
+    assert!(tokio::time::timeout(Duration::from_millis(500), once()).await.is_err());
+
+    port.switches.defers_one.store(true, SeqCst);
+    assert_eq!(once().await, Ok(None));
+    port.until_by_datagram().await;
+    port.switches.has_forgotten_tickets.store(true, SeqCst);
+    assert_eq!(once().await, Err(RpcError::Lost), "a refusal can be forged");
+}
+
+#[tokio::test]
 async fn behind_a_firewall_only_the_probe_is_sent() {
     let port = Port::new();
     port.switches.is_blocked.store(true, SeqCst);
