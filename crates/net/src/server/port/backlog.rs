@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::Returns;
 
 /// After this wait a user is told to keep only one packet under way. The queue of a few busy clients is shorter.
-const CROWDED_WAIT: Duration = Duration::from_millis(20);
+pub const CROWDED_WAIT: Duration = Duration::from_millis(20);
 
 /// After this wait a packet is deferred. That is a sign of life, and comes well before a client suspects the node.
 const MAX_WAIT: Duration = Duration::from_millis(50);

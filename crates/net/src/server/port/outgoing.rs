@@ -16,7 +16,7 @@ pub struct ReplyTo {
     pub uid: Option<u32>,
     /// Whose turn it takes: that user's, or the one named by a caller who speaks for any.
     pub share: u32,
-    /// Whether its packet waited long in the backlog.
+    /// Whether its packet waited long, in the backlog or for a confirmation.
     pub is_crowded: bool,
 }
 

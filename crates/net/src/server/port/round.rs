@@ -11,7 +11,7 @@ use tidewater_protocol::{Method, PrimaryEpoch, RpcError, Serial};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::backlog::Verdict;
+use super::backlog::{CROWDED_WAIT, Verdict};
 use super::handover::{are_handlers_full, hand_over};
 use super::intake::Intake;
 use super::outgoing::{Outgoing, ReplyTo};
@@ -357,6 +357,8 @@ impl<F: FastPath> Round<F> {
             unsealed.take_if(|it| !it.is(to)).inspect(|it| self.outgoing.seal(it));
             let (waited, reply) =
                 (self.now - *began, self.outgoing.reply(to, arrival.id, arrival.is_repeat));
+            // A long wait shows a crowd, wherever the queue is. A handler would only start the call afresh, at a higher cost.
+            to.is_crowded |= waited >= CROWDED_WAIT;
             let waited = if to.is_crowded { waited / CROWDED_TIMEOUT_FACTOR } else { waited };
             let is_costly = || Method::from_number(arrival.method).is_some_and(Method::is_costly);
             let polled = match self.intake.has_had_its_share(to.uid) && is_costly() {
