@@ -102,6 +102,11 @@ impl Asks {
         node == self.me || self.peers.get(&node).is_some_and(|peer| peer.answered >= ticket)
     }
 
+    /// How many of `voters` speak for a reader with that ticket.
+    pub fn count_heard(&self, voters: &Voters, ticket: RoundId) -> usize {
+        voters.iter().filter(|&&voter| self.has_heard(voter, ticket)).count()
+    }
+
     /// The stances that speak for a reader with that ticket, without those that `presence` rules out.
     fn heard(
         &self,
@@ -126,8 +131,7 @@ impl Asks {
 
     /// Applies the rules of `standing` for a reader of `group` with that ticket.
     pub fn judge(&self, group: GroupId, standing: &ReadState, ticket: RoundId) -> Verdict {
-        let voters = &standing.members.placement.voters;
-        let heard = voters.iter().filter(|&&voter| self.has_heard(voter, ticket)).count();
+        let heard = self.count_heard(&standing.members.placement.voters, ticket);
         let needed = || standing.needed_entry(self.heard(group, standing, ticket).iter().copied());
         match (heard >= standing.majority()).then(needed).flatten() {
             Some(entry) if standing.has_applied(entry) => Verdict::Confirmed,
@@ -227,11 +231,11 @@ impl Asks {
         &mut self,
         from: NodeId,
         ticket: RoundId,
-        update: ReadIndexResponse,
+        update: Option<ReadIndexResponse>,
     ) -> Vec<Arc<Notify>> {
         let Some(peer) = self.peers.get_mut(&from) else { return Vec::new() };
         let Some(asked) = peer.asked.take_if(|it| it.ticket == ticket) else { return Vec::new() };
-        peer.mirror.update(update);
+        update.into_iter().for_each(|it| peer.mirror.update(it));
         peer.is_out_of_reach = false;
         (peer.answered, peer.has_disappointed) = (ticket, asked.is_overdue(self.retries));
         let mut companies = std::mem::take(&mut self.companies);
@@ -241,9 +245,8 @@ impl Asks {
     }
 
     fn has_met(&self, WaiterGroup { need, voters, .. }: &WaiterGroup) -> bool {
-        let has_heard = |node: &NodeId| self.has_heard(*node, need.ticket);
-        need.leader.iter().all(has_heard)
-            && voters.iter().copied().filter(has_heard).count() >= need.count
+        need.leader.is_none_or(|it| self.has_heard(it, need.ticket))
+            && self.count_heard(voters, need.ticket) >= need.count
     }
 
     /// The ask got no answer. Its peer is not asked again before the next retry.

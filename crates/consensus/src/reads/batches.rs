@@ -2,6 +2,8 @@
 //!
 //! The argument and the choice of whom to ask are those of all other readers. But these asks travel as datagrams, so
 //! one that is late is sent again. Any copy's answer will do, since none left before the first.
+//!
+//! The reads that arrive between two asks are a *batch*. Only the first looks at its replica while a majority has yet to answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +12,7 @@ use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{GroupId, NodeId, RpcError};
 use tokio::time::Instant;
 
-use super::asks::{Asks, Verdict};
+use super::asks::{Asks, Need, Verdict, Voters};
 use super::{Arrival, Ask, ReadIndexResponse, RoundId};
 use crate::message::Position;
 use crate::{Host, Machine};
@@ -28,6 +30,8 @@ pub struct BatchConfirmer<M: Machine> {
     asks: Asks,
     /// Counts answers, failures and retries. Nothing else lets a reader that waits for voters go on.
     events: u64,
+    /// The ticket of a batch that has asked a majority and not heard it, and the count of events when that was found.
+    unheard: Option<(RoundId, u64)>,
     now: Instant,
     retry_at: Option<Instant>,
     retry_period: Duration,
@@ -53,6 +57,13 @@ enum Stage {
     Applying(Position),
 }
 
+/// A read that has reason to go through the answers.
+struct Look {
+    ticket: RoundId,
+    /// Whether the few that were asked may be dead.
+    is_late: bool,
+}
+
 /// What came of polling a [`Confirmation`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Confirming {
@@ -73,6 +84,7 @@ impl<M: Machine> BatchConfirmer<M> {
             host,
             asks: Asks::new(me),
             events: 0,
+            unheard: None,
             now: Instant::now(),
             retry_at: None,
             retry_period: MIN_RETRY_PERIOD,
@@ -90,21 +102,14 @@ impl<M: Machine> BatchConfirmer<M> {
         if planted::is(Bug::ReadWithoutConfirming) {
             return Ok(Confirming::Done);
         }
-        if matches!(*stage, Stage::Asking { events, .. } if events == self.events) {
-            return Ok(Confirming::Asking);
+        if let Stage::Applying(entry) = *stage {
+            let is_done = self.host.for_reader(group)?.standing.lock().has_applied(entry);
+            return Ok(if is_done { Confirming::Done } else { Confirming::Applying });
         }
-        let (standing, asks) = (self.host.for_reader(group)?.standing.lock(), &mut self.asks);
-        let (arrival, has_retried) = match *stage {
-            Stage::New => {
-                standing.admit_reader()?;
-                let earlier = u64::from(planted::is(Bug::JoinEarlierBatch) && asks.next_ticket > 1);
-                (Arrival { ticket: asks.next_ticket - earlier, retries: asks.retries }, false)
-            }
-            Stage::Asking { arrival, retries, .. } => (arrival, retries < asks.retries),
-            Stage::Applying(entry) if standing.has_applied(entry) => return Ok(Confirming::Done),
-            Stage::Applying(_) => return Ok(Confirming::Applying),
-        };
-        let need = match asks.judge(group, &standing, arrival.ticket) {
+        let Some(look) = self.next_look(stage) else { return Ok(Confirming::Asking) };
+        let standing = self.host.for_reader(group)?.standing.lock();
+        standing.admit_reader()?;
+        let need = match self.asks.judge(group, &standing, look.ticket) {
             Verdict::Confirmed => return Ok(Confirming::Done),
             Verdict::Unapplied(entry) => {
                 *stage = Stage::Applying(entry);
@@ -112,14 +117,58 @@ impl<M: Machine> BatchConfirmer<M> {
             }
             Verdict::Unheard(need) => need,
         };
-        let voters = &standing.members.placement.voters;
-        // Under load the retries never stop, so the first may come just after the read.
-        if has_retried && asks.retries > arrival.retries + 1 {
-            asks.want_all_anew(voters);
+        let voters = standing.members.placement.voters.clone();
+        drop(standing);
+        Ok(self.ask(look, need, &voters))
+    }
+
+    /// Waits only until most of `members` have answered an ask that left after the read arrived. This node counts as heard.
+    pub fn poll_majority(
+        &mut self,
+        members: &Voters,
+        Confirmation(stage): &mut Confirmation,
+    ) -> Confirming {
+        let Some(look) = self.next_look(stage) else { return Confirming::Asking };
+        let need = Need { ticket: look.ticket, count: members.len() / 2 + 1, leader: None };
+        match self.asks.count_heard(members, need.ticket) >= need.count {
+            true => Confirming::Done,
+            false if members.is_empty() => Confirming::OutOfReach,
+            false => self.ask(look, need, members),
         }
-        *stage = Stage::Asking { arrival, events: self.events, retries: asks.retries };
+    }
+
+    /// Nothing if the read is sure to go on asking: no event has come since its own last look, or since that of its batch.
+    fn next_look(&self, stage: &mut Stage) -> Option<Look> {
+        let Asks { next_ticket, retries, .. } = self.asks;
+        let (arrival, has_retried) = match *stage {
+            Stage::Asking { events, .. } if events == self.events => return None,
+            Stage::Asking { arrival, retries: before, .. } => (arrival, before < retries),
+            Stage::New => {
+                let earlier = u64::from(planted::is(Bug::JoinEarlierBatch) && next_ticket > 1);
+                (Arrival { ticket: next_ticket - earlier, retries }, false)
+            }
+            Stage::Applying(_) => unreachable!("it asks nobody"),
+        };
+        *stage = Stage::Asking { arrival, events: self.events, retries };
+        // Under load the retries never stop, so the first may come just after the read.
+        let is_late = has_retried && retries > arrival.retries + 1;
+        (self.unheard != Some((arrival.ticket, self.events)))
+            .then_some(Look { ticket: arrival.ticket, is_late })
+    }
+
+    fn ask(&mut self, look: Look, need: Need, voters: &Voters) -> Confirming {
+        if look.is_late {
+            self.asks.want_all_anew(voters);
+        }
         self.retry_at.get_or_insert(self.now + self.retry_period);
-        Ok(if asks.want_enough(need, voters) { Confirming::Asking } else { Confirming::OutOfReach })
+        if !self.asks.want_enough(need, voters) {
+            return Confirming::OutOfReach;
+        }
+        // A need for more than a majority is that of one group alone.
+        if need.count == voters.len() / 2 + 1 {
+            self.unheard = Some((need.ticket, self.events));
+        }
+        Confirming::Asking
     }
 
     /// The next ask to send, and to whom.
@@ -132,7 +181,13 @@ impl<M: Machine> BatchConfirmer<M> {
     }
 
     /// Takes the answer to the ask with that number. A repeated or a late one is ignored.
-    pub fn handle_answer(&mut self, from: NodeId, ticket: RoundId, answer: ReadIndexResponse) {
+    /// One that is only for [`BatchConfirmer::poll_majority`] needs no `answer`.
+    pub fn handle_answer(
+        &mut self,
+        from: NodeId,
+        ticket: RoundId,
+        answer: Option<ReadIndexResponse>,
+    ) {
         if let Some(&(_, left)) = self.departures.get(&from).filter(|it| it.0 == ticket) {
             self.departures.remove(&from);
             // One answer from a peer that was paused must not count for much.

@@ -145,7 +145,7 @@ impl Reads {
     }
 
     pub fn handle_answer(&self, from: NodeId, ticket: RoundId, update: ReadIndexResponse) {
-        let bells = self.asks.lock().handle_answer(from, ticket, update);
+        let bells = self.asks.lock().handle_answer(from, ticket, Some(update));
         ring(&bells);
     }
 

@@ -86,7 +86,7 @@ impl Node {
                 true => self.host.confirm(read.shard.into()).await?,
                 false => self.confirm_mark().await?,
             }
-            read.handle_prepared(self)?;
+            read.handle_prepared(Present::of(self))?;
         }
     }
 
@@ -110,7 +110,7 @@ impl Node {
                 Obstacle::Unconfirmed => unreachable!("a read is confirmed before all else"),
                 Obstacle::Unsealed(time) => {
                     self.bring_to(shard, time).await?;
-                    read.handle_prepared(self)?;
+                    read.handle_prepared(Present::of(self))?;
                 }
                 Obstacle::Cold(miss) => {
                     self.fetch(miss, &mut admission).await?;

@@ -1,6 +1,7 @@
 //! What a thread of the read port does with a call. It steps the same `rules` as a handler, and chooses only which
 //! obstacles are short enough to wait out between its rounds.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use tidewater_net::datagram::News;
 use tidewater_net::{FastPath, Peer, PeerCall, Progress, Reply, decode_call};
 use tidewater_protocol::by_path::{ByPath, PathRead, Walked};
 use tidewater_protocol::read::{GetLayout, List, Lookup, StatDir};
-use tidewater_protocol::{FsError, Method, NodeId, Role, RpcError, codec};
+use tidewater_protocol::{FsError, Method, NodeId, Role, RpcError, Time, codec};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -18,7 +19,6 @@ use crate::hindsight::PastRead;
 use crate::machine::Machine;
 use crate::node::Node;
 use crate::paths::Way;
-use crate::tide::PollId;
 
 /// How long a call may wait here for voters, or for an entry that is committed. Its handler then outlasts an election.
 const CONFIRMING_TIMEOUT: Duration = Duration::from_millis(50);
@@ -32,13 +32,16 @@ const POLL_PERIOD: Duration = Duration::from_micros(100);
 pub struct PortReads {
     node: Arc<Node>,
     confirmer: BatchConfirmer<Machine>,
-    /// Both as of the last batch's arrival, or later.
+    /// Both as of the last batch's arrival, or later. The mark also covers each answer to a poll.
     now: Instant,
     present: Present,
     /// When a call that waits for anything but an answer from a voter is worth another look.
     next_look: Option<Instant>,
     seats: watch::Receiver<Seats>,
     term_jump: u64,
+    /// Those whom a poll of the tide mark asks, as of that version of the map.
+    own_set: BTreeSet<NodeId>,
+    map_version: Option<u64>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a box would be an allocation for each call")]
@@ -50,6 +53,7 @@ pub enum PortCall {
     DeadEnd(Way),
     Layout(GetLayout),
     Ask(Ask),
+    GetMark,
 }
 
 pub struct DirectoryRead<Q: PastRead> {
@@ -57,9 +61,8 @@ pub struct DirectoryRead<Q: PastRead> {
     read: Read<Q>,
     /// How the directory was found, unless the call named it by its id.
     way: Option<Way>,
-    /// While that is the obstacle: in the primary, and elsewhere.
+    /// While that is the obstacle.
     confirmation: Option<Confirmation>,
-    mark_poll: Option<PollId>,
 }
 
 impl PortReads {
@@ -74,6 +77,8 @@ impl PortReads {
             next_look: None,
             seats,
             term_jump: 0,
+            own_set: BTreeSet::new(),
+            map_version: None,
         }
     }
 
@@ -85,7 +90,7 @@ impl PortReads {
     ) -> Result<Option<DirectoryRead<Q>>, RpcError> {
         let read = Read::begin(&self.node, role, self.present, &query)?;
         self.node.host.prefetch(read.shard.into());
-        Ok(Some(DirectoryRead { query, read, way, confirmation: None, mark_poll: None }))
+        Ok(Some(DirectoryRead { query, read, way, confirmation: None }))
     }
 
     fn begin_by_path<R: PathRead + PastRead<Value = R::Found>>(
@@ -105,15 +110,19 @@ impl PortReads {
     fn poll_read<Q: PastRead<Value: serde::Serialize>>(
         &mut self,
         role: &Role,
-        DirectoryRead { query, read, way, confirmation, mark_poll }: &mut DirectoryRead<Q>,
+        DirectoryRead { query, read, way, confirmation }: &mut DirectoryRead<Q>,
         waited: Duration,
         reply: Reply<'_>,
     ) -> Result<Progress, RpcError> {
         let (group, is_repeat, machine) = (read.shard.into(), reply.is_repeat, reply.machine);
         let answer = loop {
             if let Some(pending) = confirmation {
-                match self.confirmer.poll(group, pending)? {
-                    Confirming::Done => read.handle_prepared(&self.node)?,
+                let confirming = match self.present {
+                    Present::Confirmed => self.confirmer.poll(group, pending)?,
+                    Present::AtMark(_) => self.confirmer.poll_majority(&self.own_set, pending),
+                };
+                match confirming {
+                    Confirming::Done => read.handle_prepared(self.present)?,
                     Confirming::Asking if waited < CONFIRMING_TIMEOUT => {
                         return Ok(Progress::Waiting);
                     }
@@ -126,22 +135,12 @@ impl PortReads {
                 }
                 *confirmation = None;
             }
-            if let Some(poll) = *mark_poll {
-                let Some(outcome) = self.node.mark_polls.outcome(poll) else {
-                    return Ok(self.look_again(waited < CONFIRMING_TIMEOUT));
-                };
-                outcome.and_then(|()| read.handle_prepared(&self.node))?;
-                *mark_poll = None;
-            }
             // The calls for all other shards must not wait with this one for its lock.
             if self.node.host.is_applying(group) {
                 return Ok(self.look_again(waited < CONFIRMING_TIMEOUT));
             }
             match read.step(&self.node, role, query)? {
                 Step::Ready(answer) => break answer,
-                Step::NotYet(Obstacle::Unconfirmed) if !self.node.is_primary() => {
-                    *mark_poll = Some(self.node.mark_polls.join())
-                }
                 Step::NotYet(Obstacle::Unconfirmed) => {
                     *confirmation = Some(Confirmation::default())
                 }
@@ -192,11 +191,11 @@ impl FastPath for PortReads {
             let seats = self.seats.borrow_and_update();
             self.term_jump = seats.values().map(|seat| seat.term_jump).max().unwrap_or_default();
         }
-        News {
-            map_version: self.node.map.read().version,
-            term_jump: self.term_jump,
-            ..News::default()
+        let map_version = self.node.map.read().version;
+        if self.map_version.replace(map_version) != Some(map_version) {
+            self.own_set = self.node.own_set().into_iter().collect();
         }
+        News { map_version, term_jump: self.term_jump, ..News::default() }
     }
 
     fn begin(
@@ -214,6 +213,7 @@ impl FastPath for PortReads {
             Method::StatDir => self.begin_read(role, decode_call(message)?, None)?.map(StatDir),
             Method::GetLayout => Some(Layout(decode_call(message)?)),
             Method::Ask => Some(Ask(decode_call(message)?)),
+            Method::GetMark => Some(GetMark),
             _ => None,
         })
     }
@@ -234,6 +234,7 @@ impl FastPath for PortReads {
             }
             PortCall::Layout(call) => Ok(self.poll_layout(call, reply)),
             PortCall::Ask(ask) => Ok(reply.send(&self.node.host.answer_ask(*ask))),
+            PortCall::GetMark => Ok(reply.send(&self.node.mark_for_peer(role)?)),
         }
     }
 
@@ -245,7 +246,14 @@ impl FastPath for PortReads {
 
     fn poll_peer_call(&mut self) -> Option<PeerCall> {
         let (to, id, ask) = self.confirmer.poll_ask()?;
-        Some(PeerCall { to, id, method: Method::Ask, message: codec::encode_message(&ask) })
+        Some(match self.present {
+            Present::Confirmed => {
+                PeerCall { to, id, method: Method::Ask, message: codec::encode_message(&ask) }
+            }
+            Present::AtMark(_) => {
+                PeerCall { to, id, method: Method::GetMark, message: Default::default() }
+            }
+        })
     }
 
     fn peer(&self, node: NodeId) -> Option<Peer> {
@@ -253,9 +261,20 @@ impl FastPath for PortReads {
     }
 
     fn handle_peer_reply(&mut self, from: NodeId, id: u64, message: &[u8]) {
+        if self.node.is_primary() {
+            return match codec::decode_message(message) {
+                Ok(answer) => self.confirmer.handle_answer(from, id, Some(answer)),
+                Err(_) => self.handle_peer_failure(from),
+            };
+        }
         match codec::decode_message(message) {
-            Ok(answer) => self.confirmer.handle_answer(from, id, answer),
-            Err(_) => self.handle_peer_failure(from),
+            // A node that has rebooted has no mark for a while, and cannot speak for what it has covered.
+            Ok(Time::ZERO) | Err(_) => self.handle_peer_failure(from),
+            Ok(mark) => {
+                self.node.handle_polled_mark(mark);
+                self.present = Present::of(&self.node);
+                self.confirmer.handle_answer(from, id, None);
+            }
         }
     }
 

@@ -90,8 +90,9 @@ impl<Q: PastRead> Read<Q> {
         Ok(Read { shard, when, reading: Reading::new(when), is_prepared, waits_for_disk: false })
     }
 
-    pub fn handle_prepared(&mut self, node: &Node) -> Result<(), RpcError> {
-        self.when = Present::of(node).resolve(self.when)?;
+    /// `present` must have been taken after the confirmation.
+    pub fn handle_prepared(&mut self, present: Present) -> Result<(), RpcError> {
+        self.when = present.resolve(self.when)?;
         (self.reading, self.is_prepared) = (Reading::new(self.when), true);
         Ok(())
     }

@@ -3,6 +3,8 @@
 //! A node that is paused or cut off has an old mark, and no clock can be trusted to tell it so. But a write
 //! is answered only once most of every set have a mark that covers it. So a poll that began after a read arrived finds a mark
 //! that covers every write which was answered before, whatever the clocks do. One poll serves all who came before it began.
+//!
+//! This file polls over connections, for handlers. The read port sends the same question by datagram, once for each batch.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router, highest_of_majority};
 use tidewater_protocol::node::GetSetMark;
-use tidewater_protocol::{NodeId, RpcError, Time, call};
+use tidewater_protocol::{NodeId, Role, RpcError, Time, call};
 use tokio::sync::{Notify, watch};
 
 use crate::node::Node;
@@ -25,7 +27,7 @@ call!(GetMark => Time);
 
 /// The number of a poll.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct PollId(u64);
+struct PollId(u64);
 
 #[derive(Default)]
 pub struct MarkPolls {
@@ -49,7 +51,7 @@ impl Progress {
 
 impl MarkPolls {
     /// Has another poll made, which has not begun yet.
-    pub fn join(&self) -> PollId {
+    fn join(&self) -> PollId {
         let mut next = PollId::default();
         self.progress.send_if_modified(|it| {
             next = PollId(it.begun.0 + 1);
@@ -60,21 +62,10 @@ impl MarkPolls {
         });
         next
     }
-
-    /// Once `poll` has ended, whether this node's mark has been raised to that of a majority.
-    pub fn outcome(&self, poll: PollId) -> Option<Result<(), RpcError>> {
-        self.progress.borrow().outcome(poll)
-    }
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, async |node, context: Context, GetMark| {
-        // A node that has been replaced must not read by the word of its former set.
-        match context.role.node().is_some_and(|caller| own_set(&node).contains(&caller)) {
-            true => Ok(node.tide.borrow().mark()),
-            false => Err(RpcError::NotHere),
-        }
-    });
+    router.on(node, async |node, context: Context, GetMark| node.mark_for_peer(&context.role));
     // This spares a new client its handshakes with the whole set.
     router.on(node, async |node, _, GetSetMark(region)| {
         if region != node.region {
@@ -86,6 +77,27 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
+    /// The answer to a poll. A node that has been replaced must not read by the word of its former set.
+    pub fn mark_for_peer(&self, role: &Role) -> Result<Time, RpcError> {
+        match role.node().is_some_and(|caller| self.own_set().contains(&caller)) {
+            true => Ok(self.tide.borrow().mark()),
+            false => Err(RpcError::NotHere),
+        }
+    }
+
+    /// Takes the mark that a member of this node's set has given.
+    pub fn handle_polled_mark(&self, mark: Time) {
+        if mark > self.tide.borrow().mark() {
+            self.update_tide(|tide, _, _| tide.mark.handle_poll(mark));
+        }
+    }
+
+    /// The replica set that this node is in, which is empty once it has been replaced.
+    pub fn own_set(&self) -> Vec<NodeId> {
+        let map = self.map.read();
+        map.sets(self.region).iter().find(|set| set.contains(&self.id)).cloned().unwrap_or_default()
+    }
+
     /// Waits until this node's mark, if it has one, covers every write that the region had answered at the call.
     pub async fn confirm_mark(&self) -> Result<(), RpcError> {
         let (poll, mut progress) = (self.mark_polls.join(), self.mark_polls.progress.subscribe());
@@ -101,11 +113,11 @@ impl Node {
                 it.begun = it.wanted;
                 false
             });
-            let set = own_set(&self);
+            let set = self.own_set();
             let mark =
                 highest_of_majority(set.iter().map(|&id| mark_of(&self, id)).collect()).await;
             if let Ok(mark) = mark {
-                self.update_tide(|tide, _, _| tide.mark.handle_poll(mark));
+                self.handle_polled_mark(mark);
             }
             progress.send_modify(|it| {
                 it.ended = it.begun;
@@ -113,11 +125,6 @@ impl Node {
             });
         }
     }
-}
-
-fn own_set(node: &Node) -> Vec<NodeId> {
-    let map = node.map();
-    map.sets(node.region).iter().find(|set| set.contains(&node.id)).cloned().unwrap_or_default()
 }
 
 /// A node that has rebooted has no mark for a while, and cannot speak for what it has covered.

@@ -171,6 +171,43 @@ fn a_learner_that_is_cut_off_does_not_answer_at_its_old_mark() {
 }
 
 #[test]
+fn a_poll_of_the_mark_speaks_only_for_reads_that_came_before_it() {
+    let (planted, shape) = ((Bug::JoinEarlierBatch, "a stale read"), with_learners(3));
+    check_and_catch(planted, 0..3, shape, async |cluster| {
+        let node = cluster.world.pick(&cluster.nodes(WEST, NodeKind::Meta));
+        let mut reader = warm_caller(cluster, &node).await?;
+        let (writer, cut) = (cluster.caller(WEST).await?, isolate(cluster, &node, Trouble::Cut));
+        writer.insist("put /x 1").await?;
+        if let Ok(found) = stat(&mut reader, "x").await {
+            return Err(Violation(format!("a stale read found {found:?}")));
+        }
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_learner_polls_its_mark_within_the_port_past_paused_peers_and_lost_packets() {
+    for learners in [3, 5] {
+        check(0..2, with_learners(learners), async |cluster| {
+            outlast_peers(cluster, &cluster.nodes(WEST, NodeKind::Meta)).await
+        });
+    }
+}
+
+#[test]
+fn reads_stay_prompt_where_learners_cannot_send_each_other_datagrams() {
+    check(0..2, with_learners(3), async |cluster| {
+        let node = cluster.world.pick(&cluster.nodes(WEST, NodeKind::Meta));
+        stay_prompt_without_datagrams(cluster, &node).await
+    });
+}
+
+fn with_learners(learners: usize) -> Shape {
+    Shape { regions: 2, learners, ..Shape::default() }
+}
+
+#[test]
 fn calls_that_arrive_together_share_an_ask_and_need_no_handler() {
     for voters in [1, 3, 5] {
         check(0..3, Shape { voters, ..Shape::default() }, async |cluster| {
@@ -237,48 +274,56 @@ fn a_path_that_ends_early_needs_no_handler() {
 fn a_read_outlasts_paused_voters_and_lost_asks_within_the_port() {
     for voters in [3, 5] {
         check(0..6, Shape { voters, ..Shape::default() }, async |cluster| {
-            let nodes = cluster.voters(GroupId::Coordinator);
-            let mut reader = warm_caller(cluster, &nodes[0]).await?;
-            let mut read_promptly = async |reads| {
-                for _ in 0..reads {
-                    let began = Instant::now();
-                    assert_eq!(stat(&mut reader, "missing").await, Ok(Err(FsError::NotFound)));
-                    assert!(began.elapsed() < Duration::from_millis(40), "{:?}", began.elapsed());
-                }
-            };
-            let loss = isolate(cluster, &nodes[0], Trouble::DatagramLoss(0.1));
-            // These get the node a ticket for each of its peers.
-            read_promptly(100).await;
-            let before = counts(cluster, &nodes[0]).await;
-            read_promptly(100).await;
-            cluster.world.mend(loss);
-            for paused in nodes[1..].chunks(voters / 2) {
-                paused.iter().for_each(|it| it.machine.set_paused(true));
-                read_promptly(5).await;
-                paused.iter().for_each(|it| it.machine.set_paused(false));
-                sleep(Duration::from_millis(20)).await;
-            }
-            assert_eq!(counts(cluster, &nodes[0]).await.handed_over, before.handed_over);
-            Ok(())
+            outlast_peers(cluster, &cluster.voters(GroupId::Coordinator)).await
         });
     }
+}
+
+/// Reads at the first of a replica set.
+async fn outlast_peers(cluster: &Cluster, nodes: &[Node]) -> Result<(), Violation> {
+    let mut reader = warm_caller(cluster, &nodes[0]).await?;
+    let mut read_promptly = async |reads| {
+        for _ in 0..reads {
+            let began = Instant::now();
+            assert_eq!(stat(&mut reader, "missing").await, Ok(Err(FsError::NotFound)));
+            assert!(began.elapsed() < Duration::from_millis(40), "{:?}", began.elapsed());
+        }
+    };
+    let loss = isolate(cluster, &nodes[0], Trouble::DatagramLoss(0.1));
+    // These get the node a ticket for each of its peers.
+    read_promptly(100).await;
+    let before = counts(cluster, &nodes[0]).await;
+    read_promptly(100).await;
+    cluster.world.mend(loss);
+    for paused in nodes[1..].chunks(nodes.len() / 2) {
+        paused.iter().for_each(|it| it.machine.set_paused(true));
+        read_promptly(5).await;
+        paused.iter().for_each(|it| it.machine.set_paused(false));
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(counts(cluster, &nodes[0]).await.handed_over, before.handed_over);
+    Ok(())
 }
 
 #[test]
 fn reads_stay_prompt_where_voters_cannot_send_each_other_datagrams() {
     check(0..4, Shape::default(), async |cluster| {
         let node = cluster.world.pick(&cluster.voters(GroupId::Coordinator));
-        let mut reader = warm_caller(cluster, &node).await?;
-        let (firewall, mut slow_reads) = (isolate(cluster, &node, Trouble::NoDatagrams), 0);
-        for _ in 0..500 {
-            let began = Instant::now();
-            assert_eq!(stat(&mut reader, "missing").await, Ok(Err(FsError::NotFound)));
-            slow_reads += usize::from(began.elapsed() > Duration::from_millis(20));
-        }
-        assert!(slow_reads <= 3, "{slow_reads} were slow");
-        cluster.world.mend(firewall);
-        warm_caller(cluster, &node).await.map(drop)
+        stay_prompt_without_datagrams(cluster, &node).await
     });
+}
+
+async fn stay_prompt_without_datagrams(cluster: &Cluster, node: &Node) -> Result<(), Violation> {
+    let mut reader = warm_caller(cluster, node).await?;
+    let (firewall, mut slow_reads) = (isolate(cluster, node, Trouble::NoDatagrams), 0);
+    for _ in 0..500 {
+        let began = Instant::now();
+        assert_eq!(stat(&mut reader, "missing").await, Ok(Err(FsError::NotFound)));
+        slow_reads += usize::from(began.elapsed() > Duration::from_millis(20));
+    }
+    assert!(slow_reads <= 3, "{slow_reads} were slow");
+    cluster.world.mend(firewall);
+    warm_caller(cluster, node).await.map(drop)
 }
 
 #[test]
