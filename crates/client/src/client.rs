@@ -58,6 +58,7 @@ pub(crate) struct Shared {
     pub routing: Routing,
     pub spread: Spread,
     pub detector: Detector,
+    pub write_port: crate::write_port::WritePort,
     pub backoff: Backoff,
     pub paths: PathCache,
     pub snapshots: SnapshotCache,

@@ -98,6 +98,7 @@ impl Client {
             routing: Routing::new(welcome, &region, addresses, affinity, env.clone())?,
             spread: Spread::new(),
             detector,
+            write_port: Default::default(),
             backoff: Default::default(),
             abandoned: Default::default(),
             paths: Default::default(),

@@ -233,7 +233,7 @@ impl Client {
 
             options.require_wanted()?;
             let under_way = UnderWay::new(self, request);
-            let outcome = self.call_once(request, deadline).await;
+            let outcome = self.send_message(request, true, deadline).await;
             under_way.end(outcome.as_ref().is_err_and(Error::may_have_applied));
             match outcome {
                 // It was dated by a time that the cluster has lost.
@@ -269,11 +269,24 @@ impl Client {
 
     /// Sends the very same message until it has an outcome.
     pub(crate) async fn call_once(&self, request: &Mutate, deadline: Instant) -> Result<Outcome> {
+        self.send_message(request, false, deadline).await
+    }
+
+    /// The same. Only a request that `is_new` may go by datagram.
+    async fn send_message(
+        &self,
+        request: &Mutate,
+        is_new: bool,
+        deadline: Instant,
+    ) -> Result<Outcome> {
         let group = request.group(self.shared.routing.shards);
         let redated = (self.is_from_lost_time(request.id) && request.seen > self.seen())
             .then(|| Box::new(Mutate { seen: self.seen(), ..request.clone() }));
         let request = redated.as_deref().unwrap_or(request);
-        let outcome = self.call(Purpose::Write, group, request, deadline).await?;
+        let outcome = match is_new {
+            true => Box::pin(self.call_new(group, request, deadline)).await?,
+            false => self.call(Purpose::Write, group, request, deadline).await?,
+        };
         // An invalid request is not logged, and gets its own time back. That may be a fence's, and yet to come.
         if outcome.time != request.seen {
             self.shared.clock.saw(outcome.time);

@@ -94,7 +94,12 @@ fn calls(page: &mut Page, calls: &BTreeMap<u8, Tally>) {
 
 fn read_port(page: &mut Page, counts: &PortCounts) {
     let &PortCounts { rounds, answered, handed_over, deferred, rejected_packets, writes } = counts;
-    let outcomes = [("answered", answered), ("handed_over", handed_over), ("deferred", deferred), ("write", writes)];
+    let outcomes = [
+        ("answered", answered),
+        ("handed_over", handed_over),
+        ("deferred", deferred),
+        ("write", writes),
+    ];
     page.counter("port_calls_total", "Calls that came as datagrams.").by("outcome", outcomes);
     page.counter("port_rounds_total", "Rounds of the read port's threads.").is(rounds);
     page.counter(

@@ -5,13 +5,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_consensus::{Ask, BatchConfirmer, Confirmation, Confirming, Seats};
+use tidewater_consensus::{Ask, BatchConfirmer, Confirmation, Confirming};
 use tidewater_net::datagram::News;
 use tidewater_net::{FastPath, Peer, PeerCall, Progress, Reply, decode_call};
 use tidewater_protocol::by_path::{ByPath, PathRead, Walked};
 use tidewater_protocol::read::{GetLayout, List, Lookup, StatDir};
 use tidewater_protocol::{FsError, Method, NodeId, Role, RpcError, Time, codec};
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::rules::{Obstacle, Present, Read, Step};
@@ -37,8 +36,6 @@ pub struct PortReads {
     present: Present,
     /// When a call that waits for anything but an answer from a voter is worth another look.
     next_look: Option<Instant>,
-    seats: watch::Receiver<Seats>,
-    term_jump: u64,
     /// Those whom a poll of the tide mark asks, as of that version of the map.
     own_set: BTreeSet<NodeId>,
     map_version: Option<u64>,
@@ -67,16 +64,12 @@ pub struct DirectoryRead<Q: PastRead> {
 
 impl PortReads {
     pub fn new(node: &Arc<Node>) -> PortReads {
-        let mut seats = node.host.seats();
-        seats.mark_changed();
         PortReads {
             node: node.clone(),
             confirmer: BatchConfirmer::new(node.host.clone(), node.id),
             now: Instant::now(),
             present: Present::of(node),
             next_look: None,
-            seats,
-            term_jump: 0,
             own_set: BTreeSet::new(),
             map_version: None,
         }
@@ -187,15 +180,11 @@ impl FastPath for PortReads {
         (self.now, self.present) = (now, Present::of(&self.node));
         self.next_look.take_if(|due| *due <= now);
         self.confirmer.handle_time(now);
-        if self.seats.has_changed().unwrap_or(false) {
-            let seats = self.seats.borrow_and_update();
-            self.term_jump = seats.values().map(|seat| seat.term_jump).max().unwrap_or_default();
-        }
-        let map_version = self.node.map.read().version;
-        if self.map_version.replace(map_version) != Some(map_version) {
+        let news = crate::writes::news(&self.node);
+        if self.map_version.replace(news.map_version) != Some(news.map_version) {
             self.own_set = self.node.own_set().into_iter().collect();
         }
-        News { map_version, term_jump: self.term_jump, ..News::default() }
+        news
     }
 
     fn begin(

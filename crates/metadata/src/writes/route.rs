@@ -25,7 +25,12 @@ pub async fn route(
 }
 
 /// From another region. The answer is held until every client here will see the write.
-async fn to_primary(node: &Node, context: &Context, group: GroupId, request: &Mutate) -> Result<Outcome, RpcError> {
+async fn to_primary(
+    node: &Node,
+    context: &Context,
+    group: GroupId,
+    request: &Mutate,
+) -> Result<Outcome, RpcError> {
     // A node that has been replaced may never hear of a tide mark, and would hold it for good.
     if !node.map.read().replicas(group, node.region).contains(&node.id) {
         return Err(RpcError::NotHere);

@@ -5,7 +5,8 @@
 //!
 //! A caller asks for a [`Ticket`] over its TLS connection: a random id and a fresh key. The server keeps both in
 //! its [`Tickets`], with the credential and the address that the connection proved. A caller repeats a call that
-//! is not answered, so only [reads](tidewater_protocol::Method::may_go_by_datagram) go this way.
+//! is not answered, so only [reads](tidewater_protocol::Method::may_go_by_datagram) go this way, and writes
+//! that are never repeated here (`server/port/writes.rs`).
 //!
 //! `packet` is the format. `tickets` and `replies` are the server's end, and `session` is the caller's. None of those
 //! has a socket inside; `socket` says what a platform provides. `channel`, `repeats` and `windows` are a client's use of a socket,

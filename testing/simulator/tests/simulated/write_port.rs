@@ -65,7 +65,8 @@ fn a_write_that_was_refused_is_not_run_by_a_replay_or_by_a_second_packet() {
         caller.must("put /x 1").await?;
         let node = cluster.leader(GroupId::Coordinator).await?;
         let mut sender = cluster.port_caller(&node, Role::Host).await?;
-        let at = |name| Place { dir: Resolved::handle(DirId::ROOT), name: Name::new(name).unwrap() };
+        let at =
+            |name| Place { dir: Resolved::handle(DirId::ROOT), name: Name::new(name).unwrap() };
         let op = Op::Move { from: at("x"), to: at("y"), replace: true, maybe_directory: false };
         let id = RequestId { first_sent: caller.client.now(), client: ClientId(1), sequence: 0 };
         // The node refuses it only until its clock has got there.
@@ -86,7 +87,8 @@ fn a_write_that_was_refused_is_not_run_by_a_replay_or_by_a_second_packet() {
 #[test]
 fn a_write_whose_reply_is_lost_is_not_called_refused_when_its_repeats_are() {
     check_and_catch((Bug::TakeSilenceForRefusal, "refused"), 0..2, one_voter(), async |cluster| {
-        let (member, node) = (member_of_a_crowd(cluster).await?, cluster.nodes(EAST, NodeKind::Meta));
+        let (member, node) =
+            (member_of_a_crowd(cluster).await?, cluster.nodes(EAST, NodeKind::Meta));
         let replies = Route::one_way(Side::Rest, Side::of([&member.machine]));
         let loss = cluster.world.afflict(replies, Trouble::NoDatagrams);
         let death = async {
@@ -115,7 +117,8 @@ fn a_lost_packet_either_way_costs_a_repeat_over_the_connection() {
                 true => Route::one_way(Side::Rest, Side::of([&member.machine])),
                 false => Route::one_way(Side::of([&member.machine]), Side::Rest),
             };
-            let (loss, began) = (cluster.world.afflict(route, Trouble::NoDatagrams), Instant::now());
+            let (loss, began) =
+                (cluster.world.afflict(route, Trouble::NoDatagrams), Instant::now());
             let mend = async {
                 sleep(100 * MS).await;
                 cluster.world.mend(loss);
@@ -177,15 +180,19 @@ fn a_crowd_writes_while_packets_are_lost_repeated_and_overtaken_and_nodes_die() 
         };
         let faults = async {
             let is_in_use = async || {
-                let counts = [writes_at_ports(cluster, EAST).await, writes_at_ports(cluster, WEST).await];
+                let counts =
+                    [writes_at_ports(cluster, EAST).await, writes_at_ports(cluster, WEST).await];
                 counts.iter().all(|&it| it >= 20).then_some(()).ok_or(format!("only {counts:?}"))
             };
             world.until(5000 * MS, is_in_use).await?;
-            let troubles = [Trouble::DatagramLoss(0.05), Trouble::Duplication(0.2), Trouble::Stall(0.05)];
+            let troubles =
+                [Trouble::DatagramLoss(0.05), Trouble::Duplication(0.2), Trouble::Stall(0.05)];
             let troubles = troubles.map(|it| world.afflict(Route::around(Side::Clients), it));
             sleep(world.draw_ms(50..300)).await;
             let victims = [EAST, WEST].map(|it| world.pick(&cluster.nodes(it, NodeKind::Meta)));
-            victims.iter().for_each(|it| it.machine.stop(world.pick(&[Death::Kill, Death::PowerCut])));
+            victims
+                .iter()
+                .for_each(|it| it.machine.stop(world.pick(&[Death::Kill, Death::PowerCut])));
             sleep(world.draw_ms(0..1000)).await;
             victims.iter().for_each(|it| it.start());
             sleep(1000 * MS).await;

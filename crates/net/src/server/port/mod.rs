@@ -1,7 +1,8 @@
 //! The read port: calls that come as datagrams, answered in batches by threads that do nothing else.
 //!
 //! A call that can be answered from memory runs to completion on such a thread, with no task, timer or wake-up of its own.
-//! The server says how, in a [`FastPath`]. Any other call is passed to its ordinary handler (`handover`).
+//! The server says how, in a [`FastPath`]. Any other call is passed to its ordinary handler (`handover`), and `writes` wait
+//! for their round.
 //!
 //! A `round` takes packets in and puts packets out, and is the same on a real `thread` and in a simulator's `task`.
 //! `intake` says when to receive, `backlog` whose turn it is and what to shed, `outgoing` gathers replies, and `peers` calls the ports of

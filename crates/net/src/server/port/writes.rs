@@ -64,7 +64,12 @@ struct Sender {
 }
 
 /// Queues a write, unless its caller's share of the server is used up.
-pub fn take(shared: &Shared, to: &ReplyTo, call: CallRef, arrived: Instant) -> Result<(), RpcError> {
+pub fn take(
+    shared: &Shared,
+    to: &ReplyTo,
+    call: CallRef,
+    arrived: Instant,
+) -> Result<(), RpcError> {
     let CallRef { id, method, epoch, message } = call;
     // No client of ours sends a write in a second packet. Like a connection, the port would not run it twice.
     if to.caller.is_repeat(id) && !planted::is(Bug::RunWriteFromEachPacket) {

@@ -1,0 +1,107 @@
+//! Sending a write by datagram, once, to the node where this client reads.
+//!
+//! That pays only where a crowd's writes wait for a round anyway, so the node says when to. A lone client and a busy one keep
+//! to their connections, where a dead node is noticed before the write has left.
+//!
+//! The packet is never repeated, so a sealed failure proves that the write has not run. Silence proves nothing: the write is
+//! then in doubt, as after a broken connection, and only its outcome ends that. See journal/write-port.md.
+
+use std::future::pending;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tidewater_net::datagram::News;
+use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::write::{Mutate, Outcome};
+use tidewater_protocol::{GroupId, RpcError};
+use tokio::time::Instant;
+
+use crate::retry::Purpose;
+use crate::{Client, Error, Result};
+
+/// A client that makes more than this many writes in this time is busy, and must not wait for rounds. Nodes count alike.
+const FEW_WRITES: usize = 3;
+const PERIOD: Duration = Duration::from_millis(100);
+
+/// Decides which writes go by datagram.
+#[derive(Default)]
+pub(crate) struct WritePort {
+    is_invited: AtomicBool,
+    /// When the last writes since then began, the oldest first.
+    recent: Mutex<[Option<Instant>; FEW_WRITES]>,
+}
+
+impl WritePort {
+    pub fn handle_news(&self, news: News) {
+        self.is_invited.store(news.gathers_writes, Relaxed);
+    }
+
+    /// Notes a write, and says whether it is one of those.
+    fn takes_write(&self) -> bool {
+        self.is_invited.load(Relaxed) && {
+            let (mut recent, now) = (self.recent.lock(), Instant::now());
+            let oldest = recent[0].replace(now);
+            recent.rotate_left(1);
+            oldest.is_none_or(|oldest| now - oldest >= PERIOD)
+        }
+    }
+}
+
+impl Client {
+    /// Sends a request that has never been sent, until it has an outcome.
+    pub(crate) async fn call_new(
+        &self,
+        group: GroupId,
+        request: &Mutate,
+        deadline: Instant,
+    ) -> Result<Outcome> {
+        if !self.shared.write_port.takes_write() || self.shared.backoff.has_failures() {
+            return self.call(Purpose::Write, group, request, deadline).await;
+        }
+        let (mut retry, rewinds) = (self.retry(Purpose::Write, deadline), self.era().rewinds);
+        let route = self.choose(group, &self.retry(Purpose::Read, deadline));
+        let peer = route.peer.clone();
+        let mut datagram = pin!(peer.call_once(request, self.user.uid).fuse());
+        let failure = match retry.wait_for(&peer, &mut datagram, pending).await {
+            Ok(Some((outcome, news))) => {
+                self.count_request();
+                return Ok(self.answered(route, &retry, (outcome, Some(news), Bytes::new())));
+            }
+            Ok(None) => None,
+            Err(failure) => Some(failure).inspect(|_| self.count_request()),
+        };
+        if let Some(failure) = failure {
+            let failure = match failure {
+                RpcError::Deferred { .. } => return Err(Error::Refused(failure)),
+                // The retry loop asks the other replicas before it believes that.
+                RpcError::PrimaryUnreachable => RpcError::Behind,
+                RpcError::Lost if planted::is(Bug::TakeSilenceForRefusal) => RpcError::Behind,
+                failure => failure,
+            };
+            // No node's connection has been tried yet, this one's included.
+            retry.recover(failure, route.replicas + 1).await?;
+        }
+        tokio::select! {
+            biased;
+            Ok(Some((outcome, news))) = datagram => {
+                self.hear_of_term_jump(news.term_jump);
+                Ok(outcome)
+            }
+            outcome = Box::pin(self.call_patiently(retry, group, request, rewinds, None)) => outcome,
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_invited_client_that_writes_now_and_then_sends_datagrams() {
+    let port = WritePort::default();
+    assert!(!port.takes_write());
+    port.handle_news(News { gathers_writes: true, ..News::default() });
+    assert_eq!([(); 5].map(|()| port.takes_write()), [true, true, true, false, false]);
+    tokio::time::advance(PERIOD).await;
+    assert!(port.takes_write());
+}
