@@ -1,19 +1,22 @@
 //! Writes by datagram, which clients send only while a crowd writes through their node.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
+use tidewater_client::{Client, Error};
 use tidewater_protocol::planted::Bug;
 use tidewater_protocol::vitals::{RoleStats, Vitals};
 use tidewater_protocol::write::{Mutate, Op, RequestId};
 use tidewater_protocol::{
-    ClientId, DirId, GroupId, Method, Name, NodeKind, Place, RegionId, Resolved, Role, RpcError,
-    User, codec,
+    ClientId, DirId, FsError, GroupId, Method, Name, NodeKind, Place, RegionId, Resolved, Role,
+    RpcError, User, codec,
 };
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Caller, Cluster, Shape};
 use tidewater_simulator::history::Outcome;
-use tidewater_simulator::sim::{Death, Route, Side, Trouble};
+use tidewater_simulator::sim::{Death, Detail, Route, Side, Trouble, World};
+use tidewater_simulator::sweep::{cores, sweep};
 use tokio::time::{Instant, sleep};
 
 use crate::{EAST, WEST, check, check_and_catch};
@@ -155,29 +158,52 @@ fn a_write_whose_packet_comes_late_does_not_undo_the_next() {
     }
 }
 
-/// The checker of histories judges each outcome, the refused and the unknown too.
+/// Makes names that only it uses, and removes some. Returns those that must be left.
+async fn make_names(world: &World, client: &Client, dir: &str) -> Result<Vec<String>, Violation> {
+    let mut left = Vec::new();
+    for step in 0..8 {
+        sleep(world.draw_ms(20..80)).await;
+        let (path, is_dir) = (format!("{dir}/{step}"), world.chance(0.5));
+        let hasty = client.with_timeout(world.pick(&[300 * MS, 3000 * MS, 10_000 * MS]));
+        _ = hasty.stat(&path).await;
+        let made = match is_dir {
+            true => hasty.make_dir(&path, 0o777).await.map(drop),
+            false => hasty.put(&path, "x").await.map(drop),
+        };
+        match made {
+            Ok(()) if world.chance(0.7) => left.push(step.to_string()),
+            // P4: no write is told no because of its own effect.
+            Err(Error::FsError(no, _)) => return Err(Violation(format!("{path}: {no}"))),
+            // E2: it must never appear.
+            Err(error) if !error.may_have_applied() => {}
+            // P4 and P11: no copy of the write may bring it back.
+            made => {
+                let removed = match is_dir {
+                    true => client.remove_dir(&path).await.map(drop),
+                    false => client.remove(&path).await.map(drop),
+                };
+                match removed {
+                    Err(Error::FsError(FsError::NotFound, _)) if made.is_err() => {}
+                    removed => removed.map_err(|error| Violation(format!("{path}: {error}")))?,
+                }
+            }
+        }
+    }
+    Ok(left)
+}
+
+/// The checker of histories cannot search among so many unknown outcomes, so each client judges its own names.
 #[test]
 fn a_crowd_writes_while_packets_are_lost_repeated_and_overtaken_and_nodes_die() {
-    check(0..4, Shape { regions: 2, ..Shape::default() }, async |cluster| {
+    let scenario = async |world: World| {
+        let cluster = &Cluster::found(world, Shape { regions: 2, ..Shape::default() }).await?;
         let world = &cluster.world;
         let mut crowd = callers(cluster, EAST, 60).await;
         crowd.extend(callers(cluster, WEST, 90).await);
-        let member = async |(n, caller): (usize, &Caller)| {
-            caller.insist(format!("mkdir /{n}")).await?;
-            caller.call(format!("put /{n}/0 1")).await;
-            for step in 0..8 {
-                sleep(world.draw_ms(20..80)).await;
-                caller.call(format!("stat /{n}/{step}")).await;
-                let write = match world.draw(0..3) {
-                    0 => format!("mv /{n}/{step} /{n}/{}", step + 1),
-                    1 => format!("put /{n}/{} 1", step + 1),
-                    _ => format!("mkdir /{n}/{}", step + 1),
-                };
-                let timeout = world.pick(&[300 * MS, 3000 * MS, 10_000 * MS]);
-                caller.call_as(User::ROOT, write.as_str().into(), timeout).await;
-            }
-            Ok::<_, Violation>(())
-        };
+        let clients = crowd.iter().enumerate().map(|(n, it)| (&it.client, format!("/{n}")));
+        let clients = Vec::from_iter(clients);
+        let dirs = clients.iter().map(|(client, dir)| client.make_dir(dir, 0o777));
+        try_join_all(dirs).await.map_err(Violation::of)?;
         let faults = async {
             let is_in_use = async || {
                 let counts =
@@ -199,6 +225,19 @@ fn a_crowd_writes_while_packets_are_lost_repeated_and_overtaken_and_nodes_die() 
             troubles.into_iter().for_each(|it| world.mend(it));
             Ok(())
         };
-        try_join(try_join_all(crowd.iter().enumerate().map(member)), faults).await.map(drop)
+        let names =
+            try_join_all(clients.iter().map(|(client, dir)| make_names(world, client, dir)));
+        let (names, ()) = try_join(names, faults).await?;
+        sleep(10_000 * MS).await;
+        for ((_, dir), left) in clients.iter().zip(names) {
+            let listed = clients[0].0.list(dir).await.map_err(Violation::of)?.entries;
+            assert_eq!(Vec::from_iter(listed.iter().map(|it| it.0.to_string())), left, "{dir}");
+        }
+        Ok::<_, Violation>(())
+    };
+    let run = |seed| World::run(seed, Detail::from_environment(), scenario);
+    sweep(0..4, cores(), run, |_, report| {
+        report.assert_passed();
+        ControlFlow::<()>::Continue(())
     });
 }
