@@ -10,5 +10,7 @@ threads, so an untraceable process with several threads may only append. If its 
 
 **Test.** The scripts, `a_mount_that_may_not_trace_a_writer_tells_its_exit_from_its_death_or_refuses_it`, and the table in `close/tests.rs`.
 
+The release still saved what such a close had refused: [4420](4420-a-killed-writer-was-saved-once-when-the-mount-lacked-descriptors.md).
+
 **Cost.** A mount without `CAP_SYS_PTRACE` refuses other users' threaded writers. One that starts threads only after its first write, and exits without closing, may be taken for killed.
 Its bytes are then kept in the spool, as are those of a killed process whose standard error could not be seen.

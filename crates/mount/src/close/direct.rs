@@ -3,10 +3,10 @@
 //! Closing one returns 0 at once and sends no flush. So the close could neither wait for the save nor report its
 //! failure, and the mount could not tell it from the death of its process.
 
-use super::Writers;
+use super::{Writers, require_sight};
 use crate::error::{Error, Result};
 use crate::fs::Handle;
-use crate::procfs::{Pid, Processes};
+use crate::procfs::{Pid, Processes, Sight};
 
 /// Comes before an open to write with those `flags`, which `may_create` the file. Nothing shows whether a ring's open
 /// is direct, so any that could be is refused, unless all that it can change is saved by the write that does so.
@@ -17,8 +17,9 @@ pub async fn require_flushable(
     may_create: bool,
 ) -> Result<()> {
     let is_synchronous = flags & (libc::O_DSYNC | libc::O_TRUNC) == libc::O_DSYNC && !may_create;
-    let is_by_ring = || processes.thread(thread).is_some_and(|it| it.is_ring_worker);
-    if !is_synchronous && is_by_ring() && processes.may_open_directly(thread).await {
+    let is_by_ring =
+        || Ok::<_, Error>(processes.thread(thread).ok_or(Error::WRITER_UNSEEN)?.is_ring_worker);
+    if !is_synchronous && is_by_ring()? && processes.may_open_directly(thread).await {
         return Err(refuse(thread));
     }
     Ok(())
@@ -31,10 +32,12 @@ impl Writers {
         if self.rules.is_flush_due(handle) {
             return Ok(());
         }
+        let sight = Sight::begin();
         let is_by_ring = self.processes.thread(thread).is_some_and(|it| it.is_ring_worker);
         if is_by_ring && !self.may_still_write(thread) {
             return Err(refuse(thread));
         }
+        require_sight(&sight)?;
         self.rules.expect_flush(handle);
         Ok(())
     }

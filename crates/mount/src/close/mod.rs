@@ -23,7 +23,7 @@ pub use rules::{Decision, Rules};
 
 use crate::error::{Error, Result};
 use crate::fs::Handle;
-use crate::procfs::{Numbers, Pid, Processes, Thread, WRITING, unless_in_exec};
+use crate::procfs::{Numbers, Pid, Processes, Sight, Thread, WRITING, unless_in_exec};
 
 /// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
 pub const MAX_ANCESTORS: usize = 64;
@@ -36,6 +36,11 @@ pub fn require_seen(writer: Pid) -> Result<()> {
         return Err(Error::WRITER_UNSEEN);
     }
     Ok(())
+}
+
+/// Follows the looks that told a call which drafts to save. It must not succeed if it may have missed one.
+pub fn require_sight(sight: &Sight) -> Result<()> {
+    if sight.is_impaired() { Err(Error::WRITER_UNSEEN) } else { Ok(()) }
 }
 
 /// The thread, and then its process's ancestors.
@@ -146,10 +151,18 @@ impl Writers {
     pub fn flushed_by(&mut self, thread: Pid, handle: Handle, is_dirty: bool) -> Decision {
         let Some(closer) = self.processes.thread(thread) else {
             // A caller outside the pid namespace has not been let change anything.
-            return self.rules.flushed_unseen(is_dirty && thread != 0);
+            return self.rules.flushed_unseen(handle, is_dirty && thread != 0);
         };
-        let has_another = |mode| self.processes.has_open(thread, self.file, &[mode]) == Some(true);
-        self.rules.flushed((closer.process, closer.life), handle, is_dirty, has_another)
+        let mut is_unseen = false;
+        let has_another = |mode| {
+            let (sight, found) =
+                (Sight::begin(), self.processes.has_open(thread, self.file, &[mode]));
+            is_unseen = found.is_none() && sight.is_impaired();
+            found == Some(true) || is_unseen
+        };
+        let decision =
+            self.rules.flushed((closer.process, closer.life), handle, is_dirty, has_another);
+        if is_unseen { self.rules.flushed_unseen(handle, is_dirty) } else { decision }
     }
 
     /// Fails, once, if bytes have been set aside that came from the thread's process or through `handle`.

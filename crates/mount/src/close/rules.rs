@@ -54,6 +54,8 @@ struct Open {
     was_flushed: bool,
     /// Whether it has been seen to have a descriptor since its latest flush.
     is_flush_due: bool,
+    /// Whether a close that could not be told from a death has left changes unsaved. Its release saves nothing then.
+    is_in_doubt: bool,
     /// Whether it was a stream until it was locked.
     was_output: bool,
     /// Whether it is known to have had a shared mapping that can write.
@@ -135,6 +137,7 @@ impl Rules {
         let (mode, empties) = (flags & libc::O_ACCMODE, flags & libc::O_TRUNC != 0);
         if empties {
             (self.unfinished, self.has_streamed) = (None, false);
+            self.opens.values_mut().for_each(|it| it.is_in_doubt = false);
         }
         let Some(process) = process else { return };
         let mut alike = self.opens.values().filter(|it| it.mode == mode);
@@ -153,7 +156,8 @@ impl Rules {
         let (mode, appends) = (flags & libc::O_ACCMODE, flags & libc::O_APPEND != 0);
         let kind = match mode {
             _ if appends => Kind::Stream,
-            libc::O_WRONLY => Kind::Undecided,
+            // If its opener could not be looked at, the opener's own writes would pass for another's.
+            libc::O_WRONLY if opener != 0 => Kind::Undecided,
             _ => Kind::NeverStream,
         };
         // Another thread's open may have had no descriptor yet when this one began.
@@ -175,6 +179,7 @@ impl Rules {
             has_unflushed_changes,
             was_flushed,
             is_flush_due: false,
+            is_in_doubt: false,
             was_output: false,
             is_mapped: false,
             has_mapped_changes: false,
@@ -317,6 +322,7 @@ impl Rules {
         (self.unfinished, self.has_streamed) = (None, false);
         for open in self.opens.values_mut() {
             (open.has_unsaved_changes, open.has_unflushed_changes) = (false, false);
+            open.is_in_doubt = false;
         }
         for writer in self.writers.values_mut() {
             writer.forget_changes();
@@ -373,16 +379,26 @@ impl Rules {
     }
 
     /// Judges the close of a process of which nothing can be seen, not even whether it is being killed.
-    pub fn flushed_unseen(&mut self, is_dirty: bool) -> Decision {
+    pub fn flushed_unseen(&mut self, handle: Handle, is_dirty: bool) -> Decision {
         self.was_used = true;
         match (is_dirty, self.has_streamed) {
             (false, _) => Decision::Wait,
             (true, true) => Decision::Save,
             (true, false) => {
-                self.unfinished = Some(Unfinished::ByOpener);
+                self.doubt(handle);
                 Decision::Unseen
             }
         }
+    }
+
+    /// A writer of the open file may have been killed. Only a call by a process that has unsaved writes saves them now.
+    pub fn doubt(&mut self, handle: Handle) {
+        self.unfinished = Some(Unfinished::ByOpener);
+        self.opens.entry(handle).and_modify(|it| it.is_in_doubt = true);
+    }
+
+    pub fn has_mapped_changes(&self, handle: Handle) -> bool {
+        self.opens.get(&handle).is_some_and(|it| it.has_mapped_changes)
     }
 
     /// Judges an `fsync`, an unlock or a rename.
@@ -393,6 +409,7 @@ impl Rules {
     /// Judges the end of one open file, and of its mappings. Changes that no flush has followed are saved.
     pub fn released(&mut self, handle: Handle) -> Decision {
         match self.opens.remove(&handle) {
+            Some(open) if open.is_in_doubt => Decision::Wait,
             Some(open) if open.has_mapped_changes => {
                 let is_whole = self.unfinished.is_none() || self.has_writes_of(open.opener);
                 if is_whole { Decision::Save } else { Decision::Wait }
@@ -427,7 +444,8 @@ impl Rules {
     }
 
     fn has_living_mapper(&self) -> bool {
-        self.opens.values().any(|it| it.has_mapped_changes && self.has_writes_of(it.opener))
+        let mut mapped = self.opens.values().filter(|it| it.has_mapped_changes && !it.is_in_doubt);
+        mapped.any(|it| self.has_writes_of(it.opener))
     }
 
     pub fn forget(&mut self, is_gone: impl Fn(Pid) -> bool) {

@@ -47,7 +47,7 @@ fn check(script: &str) {
             "closes" => flush(Life::Running),
             "exits" => flush(Life::Exited),
             "is killed" => flush(Life::Killed),
-            "closes unseen" => rules.flushed_unseen(is_dirty),
+            "closes unseen" => rules.flushed_unseen(handle, is_dirty),
             "syncs" if is_dirty => rules.synced(Some(process)),
             "releases" => rules.released(handle),
             "is last" if is_dirty => rules.ended(),
@@ -195,9 +195,24 @@ fn what_no_flush_has_decided_is_saved_at_the_release() {
 
 #[test]
 fn where_the_closer_cannot_be_seen_only_a_stream_is_saved() {
-    check("a opens, a writes, a closes unseen = Unseen, a is last = Cancel");
+    for changes in ["a opens", "a opens, a writes", "a updates, a stores"] {
+        check(&format!("{changes}, a closes unseen = Unseen, a releases, a is last = Cancel"));
+    }
+    // An asynchronous write has come after the close.
+    check("a opens, a closes unseen = Unseen, a writes, a releases, a is last = Cancel");
+    check("a updates, b patches, a stores, a closes unseen = Unseen, b closes = Cancel");
+    check(
+        "a opens, a writes, b closes unseen = Unseen, a syncs = Save, a writes, a releases = Save",
+    );
     check("a opens, a writes, a closes unseen = Unseen, a closes = Save");
     check("a appends, a writes, a closes unseen = Save");
+}
+
+#[test]
+fn an_open_whose_opener_could_not_be_looked_at_is_no_stream() {
+    let mut rules = Rules::default();
+    rules.opened(1, 0, O_WRONLY | O_TRUNC, true);
+    assert!(!rules.would_stream(7, 1));
 }
 
 #[test]

@@ -159,7 +159,7 @@ impl Draft {
     /// An open file has been released. Nobody is told if a save fails now.
     pub async fn note_release(&self, handle: Handle) {
         self.readers.lock().forget(handle);
-        self.writers.lock().note_killed_mappers();
+        self.writers.lock().note_unmapping(handle);
         let was_output = !self.writers.lock().rules.has_released_outputs();
         let decision = self.writers.lock().rules.released(handle);
         if decision == Decision::Save {

@@ -91,6 +91,8 @@ pub struct Room {
     streaming: Arc<Semaphore>,
     buffers: BufferPool,
     threads: Arc<Semaphore>,
+    /// Held while a file is made only to see how many descriptors are left. All drafts ask at once, and would take the rest.
+    probing: tokio::sync::Mutex<()>,
     /// How long a call waits for a new file.
     timeout: Duration,
     /// The logs that have been reported for their notes.
@@ -111,6 +113,7 @@ impl Room {
             streaming,
             buffers,
             threads,
+            probing: Default::default(),
             timeout,
             unreadable: Mutex::default(),
             waiting,
@@ -782,7 +785,7 @@ impl Spool {
     /// Whether there are plenty of descriptors and room for a file of so many bytes that its draft could do without.
     pub async fn can_spare_a_file(room: &Arc<Room>, bytes: u64) -> bool {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let own = room.clone();
+        let (own, _turn) = (room.clone(), room.probing.lock().await);
         let is_low = move |file: File| (file.as_raw_fd() as u64) < limit / RESERVED_SHARE;
         room.run(move || {
             own.can_spare(bytes) && tempfile::tempfile_in(&own.directory).is_ok_and(is_low)

@@ -15,11 +15,12 @@ use tidewater_protocol::{Access, Entry};
 use super::FileSystem;
 use super::files::{Open, OpenFile};
 use crate::close::lineage;
+use crate::close::require_sight;
 use crate::draft::{Bystander, Bystanders, Draft, lives_elsewhere};
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, stat_of_found};
 use crate::locks::{FileLocks, Lock, Owner};
-use crate::procfs::{Life, Pid, Thread};
+use crate::procfs::{Life, Pid, Sight, Thread};
 
 /// How long a grant waits for the readers of an old version, which may be about to lock or close it. A guess.
 pub(super) const READER_GRACE: Duration = Duration::from_millis(250);
@@ -39,7 +40,11 @@ impl FileSystem {
         open: &Open,
         ending: &Lock,
     ) -> Result<()> {
-        let holder = self.draft_table.processes.thread(thread);
+        let (sight, holder) = (Sight::begin(), self.draft_table.processes.thread(thread));
+        if holder.is_none() {
+            // It may be dying.
+            require_sight(&sight)?;
+        }
         let mut saved = Ok(());
         if let Some(holder) = &holder {
             let file = open.file_number();
@@ -56,7 +61,7 @@ impl FileSystem {
         for draft in open.draft().into_iter().chain(&drafts) {
             saved = saved.and(draft.sync_unless_failed(thread, ending.since).await);
         }
-        saved
+        saved.and(require_sight(&sight))
     }
 
     /// Any process that shares an open file can end its lock. This is the one that took it, if that is not the `unlocker`.

@@ -12,7 +12,7 @@ use tidewater_protocol::LeaseId;
 
 use super::{Lock, Locks, Owner};
 use crate::close::MAX_ANCESTORS;
-use crate::procfs::{Pid, Processes};
+use crate::procfs::{Pid, Processes, Sight};
 
 /// How many of a process's claims guard its writes. A guess: one that has more is making files, and not locking.
 const MAX_CLAIMS: usize = 64;
@@ -62,12 +62,14 @@ impl Locks {
         if !self.claims.drop_ended() && held.is_empty() {
             return Vec::new();
         }
-        let find = |id| processes.thread(id);
+        let (sight, find) = (Sight::begin(), |id| processes.thread(id));
         let lineage = std::iter::successors(find(thread), |child| find(child.parent));
         let lineage: Vec<_> = lineage.take(MAX_ANCESTORS).map(|it| it.process).collect();
-        held.retain(|(lock, _)| is_held_by(lock, &lineage, processes));
+        // A caller that cannot be looked at may hold any of them.
+        held.retain(|(lock, _)| is_held_by(lock, &lineage, processes) || sight.is_impaired());
         let claims = self.claims.0.lock();
-        let claims = lineage.iter().filter_map(|it| claims.get(it)).flatten().cloned();
+        let holders = if sight.is_impaired() { claims.keys().copied().collect() } else { lineage };
+        let claims = holders.iter().filter_map(|it| claims.get(it)).flatten().cloned();
         held.into_iter().map(|(_, guard)| guard).chain(claims).collect()
     }
 }

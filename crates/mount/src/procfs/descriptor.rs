@@ -9,6 +9,7 @@ use std::os::fd::AsRawFd;
 use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags, lstat, open, statx};
 use rustix::io::Errno;
 
+use super::shortage::counted;
 use super::{Mode, Pid};
 
 /// A link in `/proc/PID/fd`.
@@ -78,7 +79,8 @@ impl Descriptor {
                 libc::AT_SYMLINK_FOLLOW,
             )
         };
-        (result == 0).then(|| u64::from(handle.words[0]) << 32 | u64::from(handle.words[1]))
+        counted(nix::errno::Errno::result(result)).ok()?;
+        Some(u64::from(handle.words[0]) << 32 | u64::from(handle.words[1]))
     }
 }
 

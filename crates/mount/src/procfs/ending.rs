@@ -5,6 +5,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use rustix::process::{PidfdFlags, pidfd_open};
 
 use super::Pid;
+use super::shortage::counted;
 
 /// `PIDFD_GET_INFO` for the first form of its struct, which has 64 bytes, and the bit that asks for the status.
 const GET_INFO: u32 = 0xC040_FF0B;
@@ -23,7 +24,7 @@ pub struct Ending(OwnedFd);
 impl Ending {
     pub fn of(process: Pid) -> Option<Ending> {
         let process = rustix::process::Pid::from_raw(process.try_into().ok()?)?;
-        pidfd_open(process, PidfdFlags::empty()).ok().map(Ending)
+        counted(pidfd_open(process, PidfdFlags::empty())).ok().map(Ending)
     }
 
     /// Whether a signal has ended it. Nothing while it runs, or if that cannot be told.

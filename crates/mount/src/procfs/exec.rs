@@ -4,14 +4,14 @@
 //! waiting for this mount's answer to that, so whoever waits for the lock may wait for ever.
 
 use std::collections::HashSet;
-use std::fs::read_dir;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use super::descriptor::Descriptor;
-use super::real::{MAX_DESCRIPTORS, field, number, read_text};
+use super::real::{MAX_DESCRIPTORS, descriptors, field, number};
+use super::shortage::{counted, read_text};
 use super::{Mode, Numbers, Pid, Processes};
 
 /// How often a look that has not returned is suspected of waiting for an `exec`. Far above a look's time.
@@ -37,7 +37,7 @@ pub fn unless_in_exec<T: Send + 'static>(
 
 fn start<T: Send + 'static>(look: impl FnOnce() -> T + Send + 'static) -> Option<Receiver<T>> {
     let (tell, told) = mpsc::channel();
-    std::thread::Builder::new().spawn(move || drop(tell.send(look()))).ok()?;
+    counted(std::thread::Builder::new().spawn(move || drop(tell.send(look())))).ok()?;
     Some(told)
 }
 
@@ -88,10 +88,9 @@ fn has_open(thread: Pid, (device, file): (String, Numbers), modes: &[Mode]) -> O
             .map(|it| it.split(' '))
             .find_map(|mut it| (it.next()? == mount).then(|| it.nth(1))?)
     };
-    let mut entries = read_dir(format!("/proc/{thread}/fd")).ok()?;
-    for entry in entries.by_ref().take(MAX_DESCRIPTORS) {
-        let descriptor = entry.ok()?.file_name().to_str()?.parse().ok()?;
-        if !Descriptor::of(thread, descriptor).writes_with(modes).ok()? {
+    let numbers = descriptors(thread).ok()?;
+    for &descriptor in &numbers {
+        if !counted(Descriptor::of(thread, descriptor).writes_with(modes)).ok()? {
             continue;
         }
         let info = read_text(&format!("/proc/{thread}/fdinfo/{descriptor}")).ok()?;
@@ -102,5 +101,5 @@ fn has_open(thread: Pid, (device, file): (String, Numbers), modes: &[Mode]) -> O
             return Some(true);
         }
     }
-    entries.next().is_none().then_some(false)
+    (numbers.len() <= MAX_DESCRIPTORS).then_some(false)
 }

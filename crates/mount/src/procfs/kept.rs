@@ -1,13 +1,14 @@
 //! The files in `/proc` of the threads that have called lately. To open one costs more than to read it.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 
 use super::Pid;
+use super::shortage::{is_shortage, read_bytes};
 
 /// Two for each busy thread of a large machine. Beyond that a read only costs an open.
 const MAX_FILES: usize = 256;
@@ -20,13 +21,16 @@ impl Default for KeptFiles {
     }
 }
 
-/// Whether the mount lacks descriptors or memory, so that the error says nothing of the thread.
-pub fn is_shortage(error: &io::Error) -> bool {
-    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
-}
-
 impl KeptFiles {
-    pub fn open(&self, thread: Pid, name: &'static str) -> io::Result<Arc<File>> {
+    /// Whether the mount may open the file.
+    pub fn has(&self, thread: Pid, name: &'static str) -> bool {
+        match self.open(thread, name) {
+            Err(error) if is_shortage(&error) => self.read(thread, name, &mut []).is_ok(),
+            opened => opened.is_ok(),
+        }
+    }
+
+    fn open(&self, thread: Pid, name: &'static str) -> io::Result<Arc<File>> {
         if let Some(file) = self.0.get(&(thread, name)) {
             return Ok(file);
         }
@@ -43,6 +47,15 @@ impl KeptFiles {
 
     /// What the file says now, as far as `buffer` has room.
     pub fn read(&self, thread: Pid, name: &'static str, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.read_kept(thread, name, buffer) {
+            Err(error) if is_shortage(&error) => {
+                read_bytes(&format!("/proc/{thread}/{name}"))?.as_slice().read(buffer)
+            }
+            len => len,
+        }
+    }
+
+    fn read_kept(&self, thread: Pid, name: &'static str, buffer: &mut [u8]) -> io::Result<usize> {
         match self.open(thread, name)?.read_at(buffer, 0) {
             // An open file stays with its thread, whose id may be another's by now.
             Err(error) if error.raw_os_error() == Some(libc::ESRCH) => {

@@ -9,6 +9,7 @@ use nix::time::ClockId;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::sync::{Semaphore, oneshot};
 
+use super::shortage::read_text;
 use super::{Pid, Processes};
 
 /// How many such threads there may be, and how long one is waited for. Guesses.
@@ -76,8 +77,7 @@ pub async fn lineage(processes: Arc<dyn Processes>, process: Pid, since: Tick) -
 
 /// [`Processes::forebear`], for the mount on `device`.
 pub(super) fn forebear(process: Pid, device: &str) -> Option<(Forebear, Pid)> {
-    let stat = std::fs::read(format!("/proc/{process}/stat")).ok()?;
-    let stat = String::from_utf8_lossy(&stat);
+    let stat = read_text(&format!("/proc/{process}/stat")).ok()?;
     let fields: Vec<_> = stat.rsplit_once(')')?.1.split_ascii_whitespace().collect();
     let (parent, started) = (fields.get(1)?.parse().ok()?, fields.get(START_FIELD)?.parse().ok()?);
     let link = format!("/proc/{process}/cwd");

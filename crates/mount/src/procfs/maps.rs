@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::readers::ReaderPool;
-use super::real::read_text;
+use super::shortage::read_text;
 use super::{Numbers, Pid};
 
 /// How many such threads there may be, and how long one is waited for. Guesses.

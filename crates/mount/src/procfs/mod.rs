@@ -13,6 +13,7 @@ mod maps;
 mod readers;
 mod real;
 mod rings;
+mod shortage;
 mod system_call;
 mod unmapping;
 mod writes;
@@ -25,6 +26,7 @@ pub use exec::unless_in_exec;
 use futures::future::BoxFuture;
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
 pub use real::Procfs;
+pub use shortage::Sight;
 pub use system_call::{Grip, SystemCall, Window};
 pub use writing_call::{Action, Finding, WritingCall};
 
@@ -68,7 +70,7 @@ pub type Mode = i32;
 pub const WRITING: [Mode; 2] = [libc::O_WRONLY, libc::O_RDWR];
 
 pub trait Processes: Send + Sync {
-    /// Nothing if the thread is gone, is in a pid namespace that the mount cannot see, or cannot be looked at now.
+    /// Nothing if the thread is gone, is in a pid namespace that the mount cannot see, or cannot be looked at now: see [`Sight`].
     fn thread(&self, id: Pid) -> Option<Thread>;
 
     /// The thread's supplementary groups. Nothing if it is hidden or gone, and an error if it cannot be looked at now.

@@ -6,8 +6,8 @@
 //! [`super::exec`] has the ways round.
 
 use std::collections::HashMap;
-use std::fs::{File, read_dir, read_link};
-use std::io::{self, Read};
+use std::fs::read_link;
+use std::io;
 use std::path::Path;
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
@@ -18,7 +18,8 @@ use rustix::fs::{AtFlags, OFlags, ResolveFlags, StatxFlags, open, openat2, statx
 
 use super::descriptor::Descriptor;
 use super::exec::{FdInfo, unless_in_exec};
-use super::kept::{KeptFiles, is_shortage};
+use super::kept::KeptFiles;
+use super::shortage::{counted, is_shortage, numbers_in, read_text};
 use super::{Life, Mode, Numbers, Pid, Processes, Thread, WRITING, Window};
 
 /// The bits of a wait status that hold the fatal signal.
@@ -151,8 +152,7 @@ impl Processes for Procfs {
             return Vec::new();
         };
         let look = move || {
-            let entries = read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
-            let numbers = entries.filter_map(|it| it.file_name().to_str()?.parse().ok());
+            let numbers = descriptors(process).into_iter().flatten();
             let is_of_node =
                 |&number: &u32| Descriptor::of(process, number).leads_to(&device, node);
             numbers.take(MAX_DESCRIPTORS).filter(is_of_node).collect()
@@ -311,17 +311,21 @@ fn is_in_exec(status: &str) -> bool {
 }
 
 fn can_trace(thread: Pid) -> bool {
-    let refusal = read_link(format!("/proc/{thread}/exe")).err();
-    refusal.is_none_or(|error| error.kind() != io::ErrorKind::PermissionDenied)
+    let refusal = counted(read_link(format!("/proc/{thread}/exe"))).err();
+    refusal.is_none_or(|it| it.kind() != io::ErrorKind::PermissionDenied && !is_shortage(&it))
+}
+
+/// The thread's descriptors. Of one that has more than [`MAX_DESCRIPTORS`], one more than that.
+pub(super) fn descriptors(thread: Pid) -> io::Result<Vec<u32>> {
+    numbers_in(&format!("/proc/{thread}/fd"), |found| found <= MAX_DESCRIPTORS)
 }
 
 /// [`Processes::has_open`], for the inode with that node id on `device`.
 fn has_open(thread: Pid, (device, node): (&str, u64), modes: &[Mode]) -> Option<bool> {
-    let mut entries = read_dir(format!("/proc/{thread}/fd")).ok()?;
-    let mut is_certain = true;
-    for entry in entries.by_ref().take(MAX_DESCRIPTORS) {
-        let descriptor = Descriptor::of(thread, entry.ok()?.file_name().to_str()?.parse().ok()?);
-        match descriptor.writes_to(device, modes) {
+    let numbers = descriptors(thread).ok()?;
+    let mut is_certain = numbers.len() <= MAX_DESCRIPTORS;
+    for descriptor in numbers.into_iter().map(|it| Descriptor::of(thread, it)) {
+        match counted(descriptor.writes_to(device, modes)) {
             Ok(None) => {}
             Ok(Some(_)) => match descriptor.node_id() {
                 Some(id) if id == node => return Some(true),
@@ -330,15 +334,7 @@ fn has_open(thread: Pid, (device, node): (&str, u64), modes: &[Mode]) -> Option<
             Err(_) => is_certain = false,
         }
     }
-    (is_certain && entries.next().is_none()).then_some(false)
-}
-
-/// A process may give itself a name that is not UTF-8.
-pub(super) fn read_text(path: &str) -> io::Result<String> {
-    let mut bytes = Vec::with_capacity(4096);
-    // Going through `take` saves asking for a size, which files in `/proc` do not have.
-    File::open(path)?.take(u64::MAX).read_to_end(&mut bytes)?;
-    Ok(String::from_utf8_lossy(&bytes).into_owned())
+    is_certain.then_some(false)
 }
 
 pub(super) fn field<'a>(text: &'a str, label: &str) -> Option<&'a str> {

@@ -179,7 +179,7 @@ impl SystemCall {
 
 impl Window {
     pub(super) fn on(thread: Pid, files: Arc<KeptFiles>) -> Option<Window> {
-        files.open(thread, "syscall").ok()?;
+        files.has(thread, "syscall").then_some(())?;
         let (registers, call) = Default::default();
         Some(Window(Arc::new(View { thread, files, registers, call })))
     }

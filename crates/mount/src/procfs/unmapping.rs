@@ -1,11 +1,11 @@
 //! Finding a killed process that waits for the pages of a mapping to be written back. The kernel names no thread in
 //! those writes, and `/proc` no longer shows what such a process had mapped.
 
-use std::fs::read_dir;
 use std::time::{Duration, Instant};
 
 use super::Pid;
-use super::real::{field, number, read_text, wchan};
+use super::real::{field, number, wchan};
+use super::shortage::{numbers_in, read_text};
 
 /// How long a thread that has sent its pages may take to fall asleep, and how often it is looked at. Guesses.
 const ASLEEP_WITHIN: Duration = Duration::from_secs(1);
@@ -44,6 +44,5 @@ fn status(id: Pid) -> String {
 }
 
 fn ids_in(directory: &str) -> impl Iterator<Item = Pid> + use<> {
-    let entries = read_dir(directory).into_iter().flatten().flatten();
-    entries.filter_map(|it| it.file_name().to_str()?.parse().ok())
+    numbers_in(directory, |_| true).into_iter().flatten()
 }

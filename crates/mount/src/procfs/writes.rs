@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::Pid;
 use super::readers::ReaderPool;
-use super::real::{number, read_text};
+use super::real::number;
+use super::shortage::read_text;
 
 /// The look waits for a process that is in `exec`, so threads of their own make it. How many there may be, and how long
 /// one is waited for. Guesses.
