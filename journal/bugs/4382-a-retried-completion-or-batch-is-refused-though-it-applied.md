@@ -7,6 +7,6 @@ Nothing applies twice, and nothing is lost.
 
 **Cause.** Both fail before they look for their receipts. A completion first reads the key with its user's rights, and a batch first requires its bucket.
 
-**Open.** Both could look for the receipt after such a refusal, as a put and a single delete do.
+**Fix.** Both look for their receipts after such a refusal, as a put and a single delete do. A batch whose bucket has gone goes on if any of its keys has a receipt, and then answers each key by itself.
 
 **Test.** `4382-retried-completion-or-batch-is-refused-though-it-applied.py`.

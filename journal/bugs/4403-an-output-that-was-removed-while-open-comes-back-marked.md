@@ -6,6 +6,14 @@
 
 **Cause, by reading.** The removed version keeps its mark, and a draft without a name announces no ending. That is right if the job has printed more since the removal.
 
+**Why it is still open.** Only the mount knows whether the job printed more, and only at the release. By then the version is a row of the history, which no write of a client changes.
+
+| Option | Against |
+|---|---|
+| A restore or a removal takes the mark off | Remove and restore `tmp` under a running job, and its `mv tmp final` publishes the start. That trades a loud refusal for a wrong answer |
+| The mount sends the ending until the file is back | Every scratch file that is removed while open would be polled for the retention period |
+| A write that ends the stream of a removed version | This would end it. It needs a new operation, a fact and an effect, and must work in a removed directory. It was not built |
+
 **Way out.** Copy the file.
 
 **Test.** `4403-an-output-that-was-removed-while-open-comes-back-marked.py`.

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use s3s::dto::{
     self, Delete, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsOutput, DeletedObject,
     ObjectIdentifier,
 };
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::{S3Result, s3_error};
 use tidewater_client::FsError;
 
 use crate::address::Address;
@@ -50,7 +50,11 @@ pub async fn many(
         return Err(s3_error!(MalformedXML, "A request can delete at most {MAX_KEYS} keys."));
     }
     session.catch_up().await?;
-    session.require_bucket(&Address::of_bucket(bucket)?).await?;
+    if let Err(error) = session.require_bucket(&Address::of_bucket(bucket)?).await
+        && !(retries::is_refusal(&error) && has_any_applied(session, bucket, &wanted).await?)
+    {
+        return Err(error);
+    }
     let outcomes = stream::iter(wanted.objects).map(|object| async move {
         (remove_named(session, bucket, &object).await, echo(object.key), object.version_id)
     });
@@ -78,6 +82,15 @@ pub async fn many(
     Ok(DeleteObjectsOutput { deleted, errors: Some(errors), ..Default::default() })
 }
 
+/// Whether an earlier try of the batch has deleted any of its keys. Each key is then answered by itself.
+async fn has_any_applied(session: &Session, bucket: &str, wanted: &Delete) -> S3Result<bool> {
+    let addresses: Vec<_> =
+        wanted.objects.iter().filter_map(|it| Address::new(bucket, &it.key).ok()).collect();
+    let ask = |address| async move { retries::has_applied(session, &address).await };
+    let answers = stream::iter(addresses).map(ask).buffer_unordered(PARALLEL_DELETES);
+    answers.try_any(std::future::ready).await
+}
+
 async fn remove_named(
     session: &Session,
     bucket: &str,
@@ -100,9 +113,12 @@ async fn or_earlier_try(
     address: &Address,
     removed: S3Result<()>,
 ) -> S3Result<()> {
-    let is_no = |error: &S3Error| error.status_code().is_some_and(|it| it.is_client_error());
     match removed {
-        Err(error) if is_no(&error) && retries::has_applied(session, address).await? => Ok(()),
+        Err(error)
+            if retries::is_refusal(&error) && retries::has_applied(session, address).await? =>
+        {
+            Ok(())
+        }
         removed => removed,
     }
 }

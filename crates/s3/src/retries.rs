@@ -34,6 +34,11 @@ pub fn is_later_attempt(header: &HeaderValue) -> bool {
     fields.any(|it| it.trim().strip_prefix("attempt=").is_some_and(|number| number != "1"))
 }
 
+/// Whether a retry that ends so may be refused only for what has changed since its earlier try succeeded.
+pub fn is_refusal(error: &S3Error) -> bool {
+    error.status_code().is_some_and(|it| it.is_client_error())
+}
+
 /// The receipt for what the `call`, or the upload of that id, does at `address`.
 pub fn receipt(call: &str, address: &Address) -> Receipt {
     let named = [call, "\0", address.path()].concat();

@@ -29,6 +29,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const LAST_CHANCE: Duration = Duration::from_secs(3);
 const POLL_EVERY: Duration = Duration::from_millis(20);
 
+/// A directory that is closed to the mount's user may be opened again. The pauses double up to this, for the retention period. A guess.
+const LONGEST_PAUSE: Duration = Duration::from_mins(1);
+
 #[derive(Clone, Serialize, Deserialize)]
 struct Ending {
     /// Only a mount that is alike in these takes it up.
@@ -109,11 +112,7 @@ impl Endings {
             return;
         }
         self.client.env().spawn(async move {
-            let mut sending = Box::pin(async {
-                while own.send(&ending).await.is_err() {
-                    sleep(RETRY_AFTER).await;
-                }
-            });
+            let mut sending = Box::pin(own.insist(&ending));
             let is_slow = has_note || timeout(PROMPT, &mut sending).await.is_err();
             let (env, at, bytes) = (own.client.env(), path.clone(), codec::encode(&ending));
             let noting = async {
@@ -136,6 +135,20 @@ impl Endings {
         });
     }
 
+    async fn insist(&self, ending: &Ending) {
+        let (began, mut denied_pause) = (Instant::now(), RETRY_AFTER);
+        while let Err(error) = self.send(ending).await {
+            if !error.is(FsError::AccessDenied) {
+                sleep(RETRY_AFTER).await;
+            } else if began.elapsed() < self.client.map().retention.max(LONGEST_PAUSE) {
+                sleep(denied_pause).await;
+                denied_pause = LONGEST_PAUSE.min(2 * denied_pause);
+            } else {
+                return;
+            }
+        }
+    }
+
     /// Fails only if it is worth another try.
     async fn send(&self, ending: &Ending) -> Result<(), Error> {
         let (Ending { place: (dir, name), version, .. }, client) = (ending, &self.client);
@@ -154,7 +167,10 @@ impl Endings {
         };
         match attempt.await {
             Err(Error::FsError(no, _))
-                if !matches!(no, FsError::NoSpace | FsError::QuotaExceeded) =>
+                if !matches!(
+                    no,
+                    FsError::NoSpace | FsError::QuotaExceeded | FsError::AccessDenied
+                ) =>
             {
                 Ok(())
             }

@@ -168,6 +168,7 @@ impl Draft {
             self.writers.lock().rules.lost(why);
         }
         work.demand.clear();
+        work.output.has_emptied_marked = false;
         self.keep_unsaved(&mut work.body, self.size(), why).await;
     }
 

@@ -5,9 +5,10 @@
 //!
 //! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, `sums` checks them, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
-//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `output`, `endings`, `cut_short` and `prefixes` keep a part of one from being published.
+//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `output`, `anchor`, `endings`, `cut_short` and `prefixes` keep a part of one from being published.
 //! `mapping` takes the pages of its shared mappings, and `over_quota` moves a log with the lines that wait for room. `fate` is what errors do to it, and `foresight` fails the writes that could not be saved beside the `demands` of other drafts. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved, by `insurance` also those of a killed mount.
 
+mod anchor;
 mod attributes;
 mod backing;
 mod body;
@@ -52,6 +53,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
+use anchor::Anchor;
 pub use body::Base;
 use body::Body;
 pub use bystanders::{Bystander, Bystanders};
@@ -121,6 +123,8 @@ struct Work {
     unchecked: BTreeMap<Handle, Steps>,
     fate: Fate,
     output: Output,
+    /// Held while it has an output that the kernel has not released.
+    anchor: Option<Anchor>,
     demand: Demand,
     /// Whether it got its note as a private file.
     has_private_note: bool,
@@ -218,6 +222,7 @@ impl Draft {
             unchecked: BTreeMap::new(),
             guards: Guards::default(),
             output: Output::default(),
+            anchor: None,
             fate,
             route: None,
             is_outdated,
@@ -392,6 +397,7 @@ impl Draft {
         work.require_sound()?;
         let (size, appends) = (self.size(), offset.is_none());
         self.admit_write(&mut work, thread, handle).await?;
+        self.anchor_output(&mut work).await;
         let is_log = self.is_log();
         let (asked, offset) =
             (offset, offset.map_or(size, |it| self.outline.lock().locate(it, is_log)));

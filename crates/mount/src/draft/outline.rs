@@ -95,7 +95,9 @@ pub struct Outline {
     /// The last version that a lookup has found there, with its [`File::ever_appended`]. And the same as of that open.
     pub counted: Option<(Version, u64)>,
     pub counted_at_truncation: Option<(Version, u64)>,
-    /// Whether all of its bytes have been written through it since then.
+    /// Whether that lookup found the file [cut short](File::cut_short).
+    pub was_cut_short: bool,
+    /// Whether all of its bytes have been written through it since that open.
     pub is_overwrite: bool,
     /// Whether it must not replace even what another has overwritten that with, since its writer has closed it already
     /// or may have let go of a lock.
@@ -180,6 +182,7 @@ impl Outline {
             truncated: None,
             counted: None,
             counted_at_truncation: None,
+            was_cut_short: false,
             is_overwrite: false,
             truncates_exactly: false,
             own_end: None,
@@ -229,6 +232,7 @@ impl Outline {
     pub fn see(&mut self, file: Option<&File>) {
         self.seen = file.map(File::version);
         self.counted = file.map(|it| (it.version(), it.ever_appended));
+        self.was_cut_short = file.is_some_and(|it| it.cut_short.is_some());
     }
 
     /// Whether it has a version in view that no lookup has shown.

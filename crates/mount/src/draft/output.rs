@@ -4,24 +4,32 @@
 //! and the shard lets only this mount move or link it. The mark is taken off once the kernel has released the output and
 //! every byte is saved. The end of a draft is no proof of that: an unmount ends it too, under a running job.
 
-use tidewater_client::{FileId, Version};
+use tidewater_client::{FileId, Onto, Version};
 
 use super::{Draft, Frozen, Work};
 
 #[derive(Default)]
 pub struct Output {
-    /// Whether a save with the mark has been sent.
+    /// Whether a save with the mark has been sent, or one that has left no byte of a marked file.
     is_marked: bool,
     /// The last version that the draft has saved since.
     saved: Option<Version>,
     /// Whether it was still open when an earlier mount ended, so that its rest will never come.
     is_orphan: bool,
+    /// Whether an unsaved truncation has emptied a file that an earlier output left marked. Such a save is no overwrite,
+    /// so the shard keeps the mark.
+    pub(super) has_emptied_marked: bool,
 }
 
 impl Output {
     /// That of a stream which an earlier mount has left, and which follows the version `saved`.
     pub fn taken_up(is_orphan: bool, is_marked: bool, saved: Option<Version>) -> Output {
-        Output { is_marked, saved: saved.filter(|_| is_marked), is_orphan }
+        Output {
+            is_marked,
+            saved: saved.filter(|_| is_marked),
+            is_orphan,
+            has_emptied_marked: false,
+        }
     }
 
     pub fn is_marked(&self) -> bool {
@@ -33,7 +41,8 @@ impl Output {
         self.is_orphan = false;
     }
 
-    pub fn note_saved(&mut self, version: Version) {
+    pub fn note_saved(&mut self, onto: Onto, version: Version) {
+        self.is_marked |= std::mem::take(&mut self.has_emptied_marked) && !onto.appends();
         self.saved = Some(version).filter(|_| self.is_marked);
     }
 }
@@ -50,6 +59,14 @@ impl Draft {
             Output { is_orphan: true, .. } => true,
             Output { is_marked: true, .. } => !writers.rules.has_released_outputs(),
             _ => is_anew && !writers.is_log() && writers.rules.has_output(),
+        }
+    }
+
+    /// Follows each call that can show an open file to be an output.
+    pub(super) async fn anchor_output(&self, work: &mut Work) {
+        let is_needed = work.anchor.is_none() && !work.fate.has_ended();
+        if is_needed && self.writers.lock().rules.has_output() && self.may_lack_output(work) {
+            work.anchor = Some(Box::pin(self.draft_table.anchors.take()).await);
         }
     }
 

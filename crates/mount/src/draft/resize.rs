@@ -141,6 +141,7 @@ impl Draft {
             self.readers.lock().keep_zeros_from(old);
             let (is_log, mut outline) = (self.is_log(), self.outline.lock());
             outline.note_hole(size, is_log);
+            work.output.has_emptied_marked |= size == 0 && outline.was_cut_short;
             outline.modified(caller, size.min(old), size, false);
         }
         Ok(())
@@ -149,6 +150,7 @@ impl Draft {
     /// A save has been refused. Takes back the truncation that is being saved, if any, and returns whether it has.
     pub(super) async fn undo_truncation(&self, work: &mut Work) -> Result<bool> {
         let Some(Undo { size, unsaved, cut_off }) = work.undo.take() else { return Ok(false) };
+        work.output.has_emptied_marked = false;
         let lost_base = {
             let mut outline = self.outline.lock();
             let version = outline.version().filter(|_| outline.stat.size < size);

@@ -48,6 +48,7 @@ impl Draft {
         let mut told = self.writers.lock().take_loss_at_close(thread, handle);
         let decision = self.writers.lock().flushed_by(thread, handle, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
+        self.anchor_output(&mut work).await;
         let mut outcome = self.act_on(decision, &mut work).await;
         if decision == Decision::Save && !work.fate.has_ended() {
             self.give_up_waiting(&mut work).await;
@@ -169,7 +170,9 @@ impl Draft {
             }
         }
         if was_output {
-            self.unmark_if_whole(&mut *self.work.lock().await).await;
+            let work = &mut *self.work.lock().await;
+            work.anchor.take_if(|_| self.writers.lock().rules.has_released_outputs());
+            self.unmark_if_whole(work).await;
         }
     }
 
@@ -428,7 +431,7 @@ impl Draft {
             self.draft_table.prefixes.write_unwritten().await;
         }
         work.has_saved = true;
-        work.output.note_saved(version);
+        work.output.note_saved(onto, version);
         self.draft_table.stats.count_save(size - from);
         self.draft_table.note_saved(&place, matches!(onto, Onto::Append(_)));
         self.draft_table.locks.note_saved(Timed { time, value: version });
@@ -518,6 +521,7 @@ impl Draft {
             self.draft_table.inodes.lock().retire(self.ino, place, stat);
         }
         work.fate.note_finished();
+        work.anchor = None;
         self.writers.lock().forget_mappers();
         work.demand.clear();
         self.leave_table();

@@ -11,6 +11,7 @@ use tidewater_client::{Client, DirId, Forecast, FsError, Inode, Located, Name, T
 use tidewater_protocol::{Entry, File};
 use tokio::runtime::Handle as Runtime;
 
+use super::anchor::Anchors;
 use super::demands::Demands;
 use super::endings::Endings;
 use super::occupancy::Occupancies;
@@ -50,6 +51,7 @@ pub struct DraftTable {
     outdated: Mutex<HashMap<Place, Outdated>>,
     pub prefixes: Arc<Prefixes>,
     pub endings: Arc<Endings>,
+    pub anchors: Anchors,
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
     pub ctimes: Ctimes,
@@ -106,6 +108,7 @@ impl DraftTable {
         DraftTable {
             forecast: Forecast::new(&client),
             endings: Endings::new(client.clone(), room.directory.clone()).into(),
+            anchors: Anchors::new(client.clone()),
             prefixes: Prefixes::new(client.clone(), room.directory.clone()).into(),
             client,
             drafts: Mutex::default(),

@@ -37,7 +37,11 @@ pub async fn complete(
         // A repeat that finds the upload ended finds what it made.
         Err(error) => {
             let is_own = |it: &Object| it.upload.as_ref() == Some(id);
-            let made = match Object::find(&session.client, &address).await?.filter(is_own) {
+            let (found, error) = match Object::find(&session.client, &address).await {
+                Err(refusal) if retries::is_refusal(&refusal) => (None, refusal),
+                found => (found?, error),
+            };
+            let made = match found.filter(is_own) {
                 None => {
                     retries::earlier_object(session, &address, Some(retries::receipt(id, &address)))
                         .await?
