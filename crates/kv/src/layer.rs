@@ -1,82 +1,75 @@
 //! The changes between two flushes.
 //!
-//! Every read looks here first, and nearly always in vain, so keys are found by their hash. All keys
-//! and values are in one buffer: one thread writes them, another flushes them and a third frees them,
-//! so an allocation for each would be cold in the processor's cache at every step.
+//! Every read looks here first, and nearly always in vain, so keys are found by their hash. The table's slots are
+//! small, since each of a node's hundreds of groups has a layer, and they share the processor's cache.
 
 use std::hash::BuildHasher;
-use std::ops::Range;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
-use crate::Write;
-use crate::order::{Order, Span};
+use crate::order::Order;
+pub use crate::records::Change;
+use crate::records::{RecordId, Records};
+use crate::{IN_RUN, Write};
 
-/// What a changed key costs in memory beyond its own bytes: its slot in a table that may be half
-/// empty, and its place in the order.
-const CHANGE_OVERHEAD_BYTES: usize = 128;
+/// What a changed key costs in memory beyond its record: its slot in a table that may be half empty, and its place
+/// in an order that may be too.
+const CHANGE_OVERHEAD_BYTES: usize = 64;
 
-/// A key, and its new value unless it is deleted.
-pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
+/// A layer begins with the room that the last one needed, up to this. A guess: a shard's share of a busy node's changes.
+const MAX_FIRST_BYTES: usize = 256 << 10;
+const MAX_FIRST_KEYS: usize = 1792;
 
 #[derive(Clone, Default)]
 pub struct Layer {
-    bytes: Vec<u8>,
+    records: Records,
     slots: HashTable<Slot>,
     /// Users choose the names in keys, so they must not know which collide.
     hasher: RandomState,
-    /// It may also have keys that have gone again.
-    order: Order,
+    /// Of the keys outside runs, and of those in runs, which sort later. Listings scan the second all the time,
+    /// and need not pay for the first. They may also have keys that have gone again.
+    orders: [Order; 2],
     /// How many keys have been added, even those that have gone again.
     keys: usize,
+    /// The bytes and the keys to make room for at the first write.
+    expected: (usize, usize),
 }
 
-/// Where a key and its value are.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 struct Slot {
-    key: Span,
-    room: Span,
-    value_bytes: Option<u32>,
-    /// Whether the key is absent below, so that deleting it need leave no trace.
-    is_new: bool,
+    /// All bits but the lowest are the key's hash. That one is [`IS_NEW`].
+    bits: u32,
+    record: RecordId,
 }
 
-impl Slot {
-    /// A value that outgrows its room moves to the end. It gets twice as much, or one that grows a
-    /// little at a time would leave a copy behind each time.
-    fn set(&mut self, bytes: &mut Vec<u8>, value: Option<&[u8]>) {
-        if let Some(value) = value {
-            let room_bytes = self.room.range().len();
-            if value.len() > room_bytes {
-                self.room = Span::append(bytes, value, 2 * room_bytes);
-            } else {
-                bytes[self.room.range()][..value.len()].copy_from_slice(value);
-            }
-        }
-        self.value_bytes = value.map(|value| value.len() as u32);
-    }
+/// The key is absent below, so that deleting it need leave no trace.
+const IS_NEW: u32 = 1;
 
-    fn value(&self) -> Option<Range<usize>> {
-        let start = self.room.range().start;
-        self.value_bytes.map(|bytes| start..start + bytes as usize)
-    }
+/// The table goes by the lowest bits and by the highest.
+fn widened(bits: u32) -> u64 {
+    u64::from(bits >> 1) | u64::from(bits & !IS_NEW) << u32::BITS
+}
+
+fn is_in_run(key: &[u8]) -> bool {
+    key.first().is_some_and(|tag| tag & IN_RUN != 0)
 }
 
 impl Layer {
+    /// An empty layer, which is likely to get as many changes as this one has.
+    pub fn successor(&self) -> Layer {
+        let bytes = MAX_FIRST_BYTES.min(self.records.size_bytes() / 4 * 5);
+        Layer { expected: (bytes, MAX_FIRST_KEYS.min(self.slots.len())), ..Layer::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.slots.is_empty()
     }
 
     /// About how much memory it takes. This never falls.
     pub fn size_bytes(&self) -> usize {
-        self.keys * CHANGE_OVERHEAD_BYTES + self.bytes.len()
-    }
-
-    /// No less than all its keys and values take, if each key gets so many bytes more.
-    pub fn most_bytes(&self, prefix_bytes: usize) -> usize {
-        self.bytes.len() + self.slots.len() * prefix_bytes
+        self.keys * CHANGE_OVERHEAD_BYTES + self.records.size_bytes()
     }
 
     pub fn write(&mut self, key: &[u8], write: Write) {
@@ -85,22 +78,23 @@ impl Layer {
             Write::Insert(value) => (Some(value), true),
             Write::Delete => (None, false),
         };
-        let Layer { bytes, slots, hasher, order, keys } = self;
-        let key_of = |slot: &Slot| &bytes[slot.key.range()];
-        let rehash = |slot: &Slot| hasher.hash_one(key_of(slot));
-        match slots.entry(hasher.hash_one(key), |slot| key_of(slot) == key, rehash) {
-            Entry::Occupied(old) if value.is_none() && old.get().is_new => {
-                old.remove();
-                self.tidy_order();
+        if self.keys == 0 {
+            self.records = Records::with_capacity(self.expected.0);
+            self.slots = HashTable::with_capacity(self.expected.1);
+        }
+        let hash = self.hash(key);
+        let Layer { records, slots, orders, keys, .. } = self;
+        let is_match = |slot: &Slot| slot.bits & !IS_NEW == hash && records.key(slot.record) == key;
+        match slots.entry(widened(hash), is_match, |slot| widened(slot.bits)) {
+            Entry::Occupied(old) if value.is_none() && old.get().bits & IS_NEW != 0 => {
+                records.remove(old.remove().0.record);
+                self.tidy_orders();
             }
-            Entry::Occupied(old) => old.into_mut().set(bytes, value),
+            Entry::Occupied(old) => records.set(old.get().record, value),
             Entry::Vacant(place) => {
-                let key = Span::append(bytes, key, 0);
-                // With at least a byte of room after each, not even empty keys share a place.
-                let room = Span::append(bytes, value.unwrap_or_default(), 1);
-                let value_bytes = value.map(|value| value.len() as u32);
-                place.insert(Slot { key, room, value_bytes, is_new });
-                order.add(bytes, key);
+                let record = records.add((key, value));
+                place.insert(Slot { bits: hash | u32::from(is_new), record });
+                orders[usize::from(is_in_run(key))].add(records, key, record);
                 *keys += 1;
             }
         }
@@ -108,21 +102,41 @@ impl Layer {
 
     /// Nothing if `key` is unchanged. Otherwise its new value, or that it is deleted.
     pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        self.slot(key).map(|slot| slot.value().map(|value| &self.bytes[value]))
+        if self.is_empty() {
+            return None;
+        }
+        let hash = self.hash(key);
+        let is_match =
+            |slot: &Slot| slot.bits & !IS_NEW == hash && self.records.key(slot.record) == key;
+        let slot = self.slots.find(widened(hash), is_match)?;
+        self.records.change(slot.record).map(|(_, value)| value)
     }
 
-    /// All the changes, in key order.
-    pub fn all(&self) -> impl Iterator<Item = Change<'_>> {
-        self.range(&[], None)
+    /// The records of all changes, in key order.
+    pub fn all(&self) -> Vec<RecordId> {
+        let mut all = Vec::with_capacity(self.orders.iter().map(Order::len).sum());
+        self.orders.iter().for_each(|order| all.extend(order.range(&self.records, &[], None)));
+        all
     }
 
-    /// Those from `from` up to `to`, or to the last.
+    /// The changes in those records.
+    pub fn changes(&self, records: &[RecordId]) -> impl Iterator<Item = Change<'_>> {
+        records.iter().filter_map(|&record| self.records.change(record))
+    }
+
+    /// The changes from `from` up to `to`, or to the last, in key order.
     pub fn range<'a>(
         &'a self,
         from: &[u8],
         to: Option<&[u8]>,
     ) -> impl Iterator<Item = Change<'a>> + use<'a> {
-        self.order.range(&self.bytes, from, to).filter_map(|key| self.change_at(key))
+        let part = |order: &'a Order, is_reached: bool| {
+            let is_needed = is_reached && order.len() > 0;
+            is_needed.then(|| order.range(&self.records, from, to)).into_iter().flatten()
+        };
+        let [plain, in_runs] = &self.orders;
+        let records = part(plain, !is_in_run(from)).chain(part(in_runs, to.is_none_or(is_in_run)));
+        records.filter_map(|record| self.records.change(record))
     }
 
     /// A copy of the changes to keys that have `id` after their first byte.
@@ -139,26 +153,15 @@ impl Layer {
         copy
     }
 
-    fn slot(&self, key: &[u8]) -> Option<&Slot> {
-        if self.is_empty() {
-            return None;
-        }
-        self.slots.find(self.hasher.hash_one(key), |slot| self.bytes[slot.key.range()] == *key)
+    fn hash(&self, key: &[u8]) -> u32 {
+        self.hasher.hash_one(key) as u32 & !IS_NEW
     }
 
-    /// Nothing if the key that was put there has gone, even if the same has been added again since.
-    fn change_at(&self, place: Span) -> Option<Change<'_>> {
-        let key = &self.bytes[place.range()];
-        let slot = self.slots.find(self.hasher.hash_one(key), |slot| slot.key == place)?;
-        Some((key, slot.value().map(|value| &self.bytes[value])))
-    }
-
-    /// Sees to it that no scan steps over more keys that have gone than there are keys.
-    fn tidy_order(&mut self) {
-        if self.order.len() > 2 * self.slots.len() {
-            let mut order = std::mem::take(&mut self.order);
-            order.retain(|key| self.change_at(key).is_some());
-            self.order = order;
+    /// Sees to it that no scan steps over many more keys that have gone than there are keys.
+    fn tidy_orders(&mut self) {
+        let Layer { records, slots, orders, .. } = self;
+        if orders.iter().map(Order::len).sum::<usize>() > 2 * slots.len() {
+            orders.iter_mut().for_each(|it| it.retain(|record| records.change(record).is_some()));
         }
     }
 }
@@ -172,10 +175,14 @@ mod tests {
 
     use super::*;
 
-    /// Short keys, and long ones that differ only after their first sixteen bytes.
+    /// Short keys, and long ones that differ only after their first sixteen bytes. Half are in runs.
     fn key() -> impl Strategy<Value = Vec<u8>> {
-        (prop_oneof![Just(0), Just(15)], vec(0..3u8, 0..5))
-            .prop_map(|(same, rest)| [vec![1; same], rest].concat())
+        (
+            prop_oneof![Just(1), Just(IN_RUN)],
+            prop_oneof![Just(0), Just(1), Just(15)],
+            vec(0..3u8, 0..5),
+        )
+            .prop_map(|(tag, same, rest)| [vec![tag; same], rest].concat())
     }
 
     proptest! {
@@ -197,7 +204,14 @@ mod tests {
                 let expected = expected.map(|(key, value)| (&key[..], Some(&value[..])));
                 assert!(layer.range(&key, Some(&other)).eq(expected));
             }
-            assert!(layer.all().map(|(key, _)| key).eq(model.keys()));
+            assert!(layer.changes(&layer.all()).map(|(key, _)| key).eq(model.keys()));
         }
+    }
+
+    #[test]
+    fn keys_that_nobody_has_scanned_come_out_in_order() {
+        let (mut layer, key) = (Layer::default(), |number: u32| number.to_be_bytes());
+        (0..5000).for_each(|number| layer.write(&key(number * 7919 % 5000), Write::Delete));
+        assert!(layer.range(&key(10), None).map(|it| it.0.to_vec()).eq((10..5000).map(key)));
     }
 }

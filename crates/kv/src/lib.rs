@@ -11,7 +11,7 @@
 //! # Reading order
 //!
 //! 1. `state` and `store`: the two interfaces, above and below.
-//! 2. `overlay`, `layer` and `order`: the writes that are still in memory, and how they are flushed.
+//! 2. `overlay`, `layer`, `records` and `order`: the writes that are still in memory, and how they are flushed.
 //! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `row`, `run` and
 //!    `front` are what it holds, and `resident` lets a reader avoid waiting for a slow disk.
 //!    `detached` lets it scan without holding up the writer.
@@ -26,6 +26,7 @@ mod front;
 mod layer;
 mod order;
 mod overlay;
+mod records;
 mod resident;
 mod room;
 mod row;

@@ -1,66 +1,58 @@
-//! The order of keys that lie in one buffer.
+//! The order of the keys of a layer.
 //!
-//! Keys are added far more often than they are scanned. So a new one goes on the end of a short list,
-//! which is merged into a sorted array when it is full. In a B-tree, each would cost a walk through
-//! nodes that are cold in the processor's cache.
+//! Keys are added far more often than they are scanned. So a new one goes on the end of an unsorted list, which is
+//! merged into a sorted array only once it is long, or a scan has had to go through it. In a B-tree, each key would cost
+//! a walk through nodes that are cold in the processor's cache.
 
 use std::cmp::Ordering;
-use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-/// The short list holds this many, or the square root of all, which balances merging against scanning.
+use crate::records::{RecordId, Records};
+
+/// After a scan the list may hold this many, or the square root of all, which balances merging against scanning.
 const MIN_UNSORTED: usize = 32;
 
-/// Some bytes of a buffer.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Span {
-    start: usize,
-    end: usize,
-}
+/// It never holds more. A guess: a scan passes over so many in about the time that it takes to read a row from the store.
+const MAX_UNSORTED: usize = 1024;
 
-impl Span {
-    /// Adds `bytes` to `buffer`, and zeros up to `min_bytes`.
-    pub fn append(buffer: &mut Vec<u8>, bytes: &[u8], min_bytes: usize) -> Span {
-        let start = buffer.len();
-        buffer.extend_from_slice(bytes);
-        buffer.resize(start + bytes.len().max(min_bytes), 0);
-        Span { start, end: buffer.len() }
-    }
-
-    pub fn range(self) -> Range<usize> {
-        self.start..self.end
-    }
-}
-
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Order {
     sorted: Vec<Key>,
     unsorted: Vec<Key>,
+    /// Since the last merge.
+    was_scanned: AtomicBool,
 }
 
-/// With its first bytes at hand, most comparisons need not look into the buffer.
+impl Clone for Order {
+    fn clone(&self) -> Order {
+        Order { sorted: self.sorted.clone(), unsorted: self.unsorted.clone(), ..Order::default() }
+    }
+}
+
+/// With its first bytes at hand, most comparisons need not look at the record.
 #[derive(Clone, Copy)]
 struct Key {
-    prefix: u128,
-    span: Span,
+    prefix: [u64; 2],
+    record: RecordId,
 }
 
-fn prefix_of(key: &[u8]) -> u128 {
-    let mut prefix = [0; size_of::<u128>()];
-    let length = key.len().min(prefix.len());
-    prefix[..length].copy_from_slice(&key[..length]);
-    u128::from_be_bytes(prefix)
+fn prefix_of(key: &[u8]) -> [u64; 2] {
+    let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+    let prefix = u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded));
+    [(prefix >> u64::BITS) as u64, prefix as u64]
 }
 
 impl Key {
-    fn compare(&self, buffer: &[u8], other: &Key) -> Ordering {
-        let whole = || buffer[self.span.range()].cmp(&buffer[other.span.range()]);
+    fn compare(&self, records: &Records, other: &Key) -> Ordering {
+        let whole = || records.key(self.record).cmp(records.key(other.record));
         self.prefix.cmp(&other.prefix).then_with(whole)
     }
 
     /// The test of whether a key comes before `bound`.
-    fn before(buffer: &[u8], bound: &[u8]) -> impl Fn(&Key) -> bool {
+    fn before(records: &Records, bound: &[u8]) -> impl Fn(&Key) -> bool {
         let prefix = prefix_of(bound);
-        move |key| key.prefix.cmp(&prefix).then_with(|| buffer[key.span.range()].cmp(bound)).is_lt()
+        move |key| key.prefix.cmp(&prefix).then_with(|| records.key(key.record).cmp(bound)).is_lt()
     }
 }
 
@@ -69,51 +61,62 @@ impl Order {
         self.sorted.len() + self.unsorted.len()
     }
 
-    pub fn add(&mut self, buffer: &[u8], span: Span) {
-        self.unsorted.push(Key { prefix: prefix_of(&buffer[span.range()]), span });
-        if self.unsorted.len() >= MIN_UNSORTED.max(self.sorted.len().isqrt()) {
-            self.merge(buffer);
+    /// `record` has `key`.
+    pub fn add(&mut self, records: &Records, key: &[u8], record: RecordId) {
+        self.unsorted.push(Key { prefix: prefix_of(key), record });
+        let length = self.unsorted.len();
+        if length >= MAX_UNSORTED
+            || (*self.was_scanned.get_mut()
+                && length >= MIN_UNSORTED.max(self.sorted.len().isqrt()))
+        {
+            self.merge(records);
         }
     }
 
-    pub fn retain(&mut self, is_kept: impl Fn(Span) -> bool) {
-        self.sorted.retain(|key| is_kept(key.span));
-        self.unsorted.retain(|key| is_kept(key.span));
+    pub fn retain(&mut self, is_kept: impl Fn(RecordId) -> bool) {
+        self.sorted.retain(|key| is_kept(key.record));
+        self.unsorted.retain(|key| is_kept(key.record));
     }
 
     /// The keys from `from` up to `to`, or to the last.
     pub fn range<'a>(
         &'a self,
-        buffer: &'a [u8],
+        records: &'a Records,
         from: &[u8],
         to: Option<&[u8]>,
-    ) -> impl Iterator<Item = Span> + use<'a> {
-        let is_early = Key::before(buffer, from);
-        let is_before_end = to.map(|to| Key::before(buffer, to));
+    ) -> impl Iterator<Item = RecordId> + use<'a> {
+        // Looking first keeps the cache line shared among readers.
+        if !self.was_scanned.load(Relaxed) {
+            self.was_scanned.store(true, Relaxed);
+        }
+        let is_early = Key::before(records, from);
+        let is_before_end = to.map(|to| Key::before(records, to));
         let is_in_time = |key: &Key| is_before_end.as_ref().is_none_or(|is_before| is_before(key));
         let sorted = &self.sorted[self.sorted.partition_point(&is_early)..];
         let mut sorted = match sorted.first().is_some_and(is_in_time) {
             true => &sorted[..sorted.partition_point(is_in_time)],
             false => &[],
         };
-        let mut others: Vec<_> =
-            self.unsorted.iter().filter(|key| !is_early(key) && is_in_time(key)).collect();
-        others.sort_unstable_by(|a, b| b.compare(buffer, a));
+        let others = self.unsorted.iter().filter(|key| !is_early(key) && is_in_time(key));
+        let mut others: Vec<_> = others.copied().collect();
+        others.sort_unstable_by(|a, b| b.compare(records, a));
         std::iter::from_fn(move || {
-            let is_first = |other: &mut &Key| {
-                sorted.first().is_none_or(|it| other.compare(buffer, it).is_lt())
+            let is_first = |other: &mut Key| {
+                sorted.first().is_none_or(|it| other.compare(records, it).is_lt())
             };
-            others.pop_if(is_first).or_else(|| sorted.split_off_first()).map(|key| key.span)
+            let next = others.pop_if(is_first).or_else(|| sorted.split_off_first().copied());
+            next.map(|key| key.record)
         })
     }
 
     /// Works from the highest key down, so that each old one moves only once.
-    fn merge(&mut self, buffer: &[u8]) {
-        self.unsorted.sort_unstable_by(|a, b| a.compare(buffer, b));
+    fn merge(&mut self, records: &Records) {
+        *self.was_scanned.get_mut() = false;
+        self.unsorted.sort_unstable_by(|a, b| a.compare(records, b));
         let mut unmoved = self.sorted.len();
         self.sorted.extend_from_slice(&self.unsorted);
         while let Some(key) = self.unsorted.pop() {
-            let at = self.sorted[..unmoved].partition_point(|it| it.compare(buffer, &key).is_lt());
+            let at = self.sorted[..unmoved].partition_point(|it| it.compare(records, &key).is_lt());
             let place = at + self.unsorted.len();
             self.sorted.copy_within(at..unmoved, place + 1);
             (self.sorted[place], unmoved) = (key, at);

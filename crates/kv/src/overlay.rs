@@ -2,12 +2,13 @@
 
 use std::cmp::Ordering;
 use std::iter::Peekable;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Bytes, BytesMut};
 
 use crate::detached::Detached;
 use crate::layer::{Change, Layer};
+use crate::records::RecordId;
 use crate::run::{Head, head_of};
 use crate::stored::{Stored, Wanted, successor};
 use crate::{Batch, Cache, KvError, Scan, Source, State, Write};
@@ -24,25 +25,31 @@ pub struct Overlay {
 pub struct Changes {
     below: Arc<Stored>,
     layer: Arc<Layer>,
+    /// They are sorted by the thread that writes them.
+    in_order: OnceLock<Vec<RecordId>>,
 }
 
 impl Changes {
     /// Adds them to `batch`, under their prefix.
     pub fn add_to(&self, batch: &mut Batch) {
         // They share one buffer, which saves two allocations for each.
-        let mut buffer = BytesMut::with_capacity(self.layer.most_bytes(self.below.prefix.len()));
+        let mut buffer = BytesMut::with_capacity(self.layer.size_bytes());
         let mut joined = |parts: &[&[u8]]| {
             parts.iter().for_each(|part| buffer.extend_from_slice(part));
             buffer.split().freeze()
         };
-        for (key, value) in self.layer.all() {
+        for (key, value) in self.all() {
             batch.push((joined(&[&self.below.prefix, key]), value.map(|value| joined(&[value]))));
         }
     }
 
     /// Tells the cache that the store has them.
     pub fn written(&self) {
-        self.below.note_written(&self.layer);
+        self.below.note_written(&Vec::from_iter(self.all()));
+    }
+
+    fn all(&self) -> impl Iterator<Item = Change<'_>> {
+        self.layer.changes(self.in_order.get_or_init(|| self.layer.all()))
     }
 }
 
@@ -62,8 +69,13 @@ impl Overlay {
     /// Hands over the writes so far. Call [`Overlay::end_flush`] after [`Changes::written`].
     pub fn begin_flush(&mut self) -> Changes {
         assert!(self.flushing.is_empty(), "one flush at a time");
-        self.flushing = Arc::new(std::mem::take(&mut self.dirty));
-        Changes { below: self.below.clone(), layer: self.flushing.clone() }
+        let next = self.dirty.successor();
+        self.flushing = Arc::new(std::mem::replace(&mut self.dirty, next));
+        Changes {
+            below: self.below.clone(),
+            layer: self.flushing.clone(),
+            in_order: OnceLock::new(),
+        }
     }
 
     /// Forgets the writes that were handed over.

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 
 use crate::cache::{Cache, Key, Owner};
 use crate::front::Front;
-use crate::layer::Layer;
+use crate::layer::Change;
 use crate::row::{Row, place_of};
 use crate::run::{Head, head_of};
 use crate::{KvError, Scan, Source};
@@ -165,12 +165,11 @@ impl Stored {
         }))
     }
 
-    /// Brings the cache up to date with changes that the store has taken.
-    pub fn note_written(&self, layer: &Layer) {
+    /// Brings the cache up to date with changes that the store has taken, which come in key order.
+    pub fn note_written(&self, changes: &[Change]) {
         let mut flushes = self.flushes.write();
         *flushes += 1;
-        let changes: Vec<_> = layer.all().collect();
-        for &(key, value) in &changes {
+        for &(key, value) in changes {
             let place = place_of(self.owner, key);
             if self.cache.rows.contains_key(&place) {
                 // This fails only if the row has just been evicted.
