@@ -6,12 +6,10 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use crate::layer::Layer;
 use crate::overlay::covered;
 use crate::stored::{Seen, Stored};
-use crate::{KvError, Scan, Source, State, Write};
+use crate::{KvError, Scan, Source, State, ValueRef, Write};
 
 /// An overlay's rows for one id, as they were at one moment.
 pub struct Detached {
@@ -31,11 +29,11 @@ impl Detached {
 }
 
 impl State for Detached {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+    fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
         self.check(key);
         match self.dirty.get(key).or_else(|| self.flushing.get(key)) {
-            Some(value) => Ok(value.map(Bytes::copy_from_slice)),
-            None => self.snapshot.get(&self.stored.whole_key(key)),
+            Some(value) => Ok(value.map(ValueRef::from)),
+            None => Ok(self.snapshot.get(&self.stored.whole_key(key))?.map(ValueRef::from)),
         }
     }
 

@@ -36,6 +36,7 @@ mod sectors;
 mod state;
 mod store;
 mod stored;
+mod value;
 
 pub use cache::Cache;
 pub use damage::{CorruptionGuard, Trouble};
@@ -49,6 +50,7 @@ pub use sectors::write_again;
 pub use state::{KvError, MemoryState, Scan, State, Write};
 pub use store::{Batch, Source, Store, Writes};
 pub use stored::successor;
+pub use value::ValueRef;
 
 #[cfg(test)]
 tidewater_formats::test!();

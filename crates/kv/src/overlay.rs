@@ -11,7 +11,7 @@ use crate::layer::{Change, Layer};
 use crate::records::RecordId;
 use crate::run::{Head, head_of};
 use crate::stored::{Stored, Wanted, successor};
-use crate::{Batch, Cache, KvError, Scan, Source, State, Write};
+use crate::{Batch, Cache, KvError, Scan, Source, State, ValueRef, Write};
 
 /// A write-back [`State`]. Writing to it never touches the disk.
 pub struct Overlay {
@@ -108,21 +108,22 @@ impl Overlay {
     }
 
     /// The value at `key`, or what must be fetched to know it.
-    pub(crate) fn in_memory(&self, key: &[u8]) -> Result<Option<Bytes>, Wanted> {
+    pub(crate) fn in_memory(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, Wanted> {
         match self.dirty.get(key).or_else(|| self.flushing.get(key)) {
-            Some(value) => Ok(value.map(Bytes::copy_from_slice)),
+            Some(value) => Ok(value.map(ValueRef::from)),
             None => self.below.cached(key),
         }
     }
 }
 
 impl State for Overlay {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
-        self.in_memory(key).or_else(|wanted| self.below.load_value(key, &wanted))
+    fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
+        self.in_memory(key)
+            .or_else(|wanted| Ok(self.below.load_value(key, &wanted)?.map(Into::into)))
     }
 
-    fn get_alone(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
-        self.in_memory(key).or_else(|_| self.below.load_row(key))
+    fn get_alone(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
+        self.in_memory(key).or_else(|_| Ok(self.below.load_row(key)?.map(Into::into)))
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use crate::cache::Key;
 use crate::stored::{Stored, Wanted};
-use crate::{KvError, Overlay, Scan, State};
+use crate::{KvError, Overlay, Scan, State, ValueRef};
 
 /// What a read needed and the cache did not have.
 pub struct Miss {
@@ -59,11 +59,11 @@ impl Resident<'_> {
 }
 
 impl State for Resident<'_> {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+    fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
         self.overlay.in_memory(key).map_err(|wanted| self.give_up(wanted))
     }
 
-    fn get_alone(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+    fn get_alone(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
         self.overlay.in_memory(key).map_err(|_| self.give_up(Wanted::Row(Key::from_slice(key))))
     }
 

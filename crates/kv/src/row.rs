@@ -6,10 +6,10 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use foldhash::fast::FixedState;
 
 use crate::cache::Owner;
+use crate::value::{Place, ValueRef};
 
 /// Its owner, the length of its key, and that key. Then, unless the store has no such key,
 /// [`PRESENT`] and the value.
@@ -31,9 +31,15 @@ impl Row {
     }
 
     /// Nothing if this is another row. Otherwise its value, or that it has none.
-    pub fn value_of(&self, owner: Owner, key: &[u8]) -> Option<Option<Bytes>> {
+    pub fn value_of(self, owner: Owner, key: &[u8]) -> Option<Option<ValueRef<'static>>> {
         let rest = self.0.strip_prefix(&head(owner, key))?.strip_prefix(key)?;
-        Some(rest.strip_prefix(&[PRESENT]).map(Bytes::copy_from_slice))
+        let start = rest.strip_prefix(&[PRESENT]).map(|value| self.0.len() - value.len());
+        Some(start.map(|start| ValueRef(Place::Row(self, start))))
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -50,9 +56,9 @@ fn head(owner: Owner, key: &[u8]) -> [u8; 8] {
 fn a_row_answers_for_no_other_that_has_its_place() {
     for value in [None, Some(&b""[..]), Some(b"\x01value")] {
         let row = Row::new(Owner(1), b"key", value);
-        assert_eq!(row.value_of(Owner(1), b"key"), Some(value.map(Bytes::from)));
+        assert_eq!(row.clone().value_of(Owner(1), b"key"), Some(value.map(ValueRef::from)));
         for (owner, key) in [(2, &b"key"[..]), (1, b"kez"), (1, b"ke"), (1, b"key\x01")] {
-            assert_eq!(row.value_of(Owner(owner), key), None);
+            assert_eq!(row.clone().value_of(Owner(owner), key), None);
         }
     }
 }

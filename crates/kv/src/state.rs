@@ -5,6 +5,8 @@ use std::ops::Bound::{Excluded, Included};
 
 use bytes::Bytes;
 
+use crate::ValueRef;
+
 /// The disk failed, or returned what was never written. The replica cannot be trusted after this.
 #[derive(Debug, Clone, thiserror::Error)]
 #[error("the state store failed: {0}")]
@@ -30,10 +32,10 @@ pub type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes), KvError>> + '
 /// the index of the log entry that made them.
 pub trait State {
     /// The value at `key`.
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError>;
+    fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError>;
 
     /// The same, without the scan that may bring the key's whole run into memory.
-    fn get_alone(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+    fn get_alone(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
         self.get(key)
     }
 
@@ -79,8 +81,8 @@ pub enum Write<'a> {
 pub struct MemoryState(BTreeMap<Bytes, Bytes>);
 
 impl State for MemoryState {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
-        Ok(self.0.get(key).cloned())
+    fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
+        Ok(self.0.get(key).map(|value| value[..].into()))
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {

@@ -13,7 +13,7 @@ use crate::front::Front;
 use crate::layer::Change;
 use crate::row::{Row, place_of};
 use crate::run::{Head, head_of};
-use crate::{KvError, Scan, Source};
+use crate::{KvError, Scan, Source, ValueRef};
 
 pub struct Stored {
     source: Arc<dyn Source>,
@@ -76,12 +76,12 @@ impl Stored {
     }
 
     /// The value at `key`, or what to read for it.
-    pub fn cached(&self, key: &[u8]) -> Result<Option<Bytes>, Wanted> {
+    pub fn cached(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, Wanted> {
         let run = head_of(key).map(|head| (head, self.cache.runs.peek(&(self.owner, head))));
         if let Some((_, Some(front))) = &run
             && front.covers(key)
         {
-            return Ok(front.get(key));
+            return Ok(front.get(key).map(ValueRef::from));
         }
         let row = self.cache.rows.get(&place_of(self.owner, key));
         row.and_then(|row| row.value_of(self.owner, key)).ok_or_else(|| match run {

@@ -174,7 +174,9 @@ fn a_fetch_fills_the_cache_unless_a_flush_overtakes_it() {
         let directory = TempDir::new().unwrap();
         let slow = Arc::new(Slow { store: open(&directory), overtaking: Mutex::default() });
         let mut state = Overlay::new(slow.clone(), Arc::new(Cache::new(1 << 20)), PREFIX.into());
-        let read = |state: &Overlay| state.if_resident(|it| it.get(key).unwrap_or_default());
+        let read = |state: &Overlay| {
+            state.if_resident(|it| it.get(key).unwrap_or_default().map(Bytes::from))
+        };
 
         let miss = read(&state).unwrap_err();
         state.write(key, Write::Put(b"new"));

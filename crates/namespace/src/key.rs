@@ -1,6 +1,7 @@
 //! Keys as bytes: their parts one after another, big-endian, so that they sort as their values do.
 
 use bytes::{Buf, Bytes};
+use smallvec::SmallVec;
 use tidewater_protocol::lease::Leased;
 use tidewater_protocol::write::RequestId;
 use tidewater_protocol::{
@@ -8,16 +9,16 @@ use tidewater_protocol::{
     VolumeId, codec,
 };
 
-/// Room for most keys, so that writing one allocates only once.
-pub const TYPICAL_KEY_BYTES: usize = 64;
+/// Most keys fit on the stack.
+pub type KeyBytes = SmallVec<[u8; 64]>;
 
 /// A key, or part of one.
 pub trait Key: Sized {
-    fn write(&self, bytes: &mut Vec<u8>);
+    fn write(&self, bytes: &mut KeyBytes);
     fn read(bytes: &mut Bytes) -> Option<Self>;
 
-    fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(TYPICAL_KEY_BYTES);
+    fn to_bytes(&self) -> KeyBytes {
+        let mut bytes = KeyBytes::new();
         self.write(&mut bytes);
         bytes
     }
@@ -31,8 +32,9 @@ fn take<const N: usize>(bytes: &mut Bytes) -> Option<[u8; N]> {
 macro_rules! number_keys {
     ($($key:ty: $raw:ty, $wrap:expr $(, $field:tt)?;)*) => {$(
         impl Key for $key {
-            fn write(&self, bytes: &mut Vec<u8>) {
-                bytes.extend(self$(.$field)?.to_be_bytes());
+            #[inline]
+            fn write(&self, bytes: &mut KeyBytes) {
+                bytes.extend_from_slice(&self$(.$field)?.to_be_bytes());
             }
             fn read(bytes: &mut Bytes) -> Option<Self> {
                 take(bytes).map(<$raw>::from_be_bytes).map($wrap)
@@ -56,15 +58,15 @@ number_keys! {
 }
 
 impl Key for () {
-    fn write(&self, _: &mut Vec<u8>) {}
+    fn write(&self, _: &mut KeyBytes) {}
     fn read(_: &mut Bytes) -> Option<()> {
         Some(())
     }
 }
 
 impl Key for FileId {
-    fn write(&self, bytes: &mut Vec<u8>) {
-        bytes.extend(self.0);
+    fn write(&self, bytes: &mut KeyBytes) {
+        bytes.extend_from_slice(&self.0);
     }
     fn read(bytes: &mut Bytes) -> Option<Self> {
         take(bytes).map(FileId)
@@ -72,8 +74,8 @@ impl Key for FileId {
 }
 
 impl Key for tidewater_protocol::write::Receipt {
-    fn write(&self, bytes: &mut Vec<u8>) {
-        bytes.extend(self.0);
+    fn write(&self, bytes: &mut KeyBytes) {
+        bytes.extend_from_slice(&self.0);
     }
     fn read(bytes: &mut Bytes) -> Option<Self> {
         take(bytes).map(Self)
@@ -82,7 +84,7 @@ impl Key for tidewater_protocol::write::Receipt {
 
 /// The rest of a key, as it is stored.
 impl Key for Bytes {
-    fn write(&self, bytes: &mut Vec<u8>) {
+    fn write(&self, bytes: &mut KeyBytes) {
         bytes.extend_from_slice(self);
     }
     fn read(bytes: &mut Bytes) -> Option<Self> {
@@ -92,7 +94,7 @@ impl Key for Bytes {
 
 /// A name has no terminator, so it can only be a key's last part.
 impl Key for Name {
-    fn write(&self, bytes: &mut Vec<u8>) {
+    fn write(&self, bytes: &mut KeyBytes) {
         bytes.extend_from_slice(self.as_bytes());
     }
     fn read(bytes: &mut Bytes) -> Option<Self> {
@@ -105,7 +107,7 @@ impl Key for Name {
 pub struct InnerName(pub Name);
 
 impl Key for InnerName {
-    fn write(&self, bytes: &mut Vec<u8>) {
+    fn write(&self, bytes: &mut KeyBytes) {
         self.0.write(bytes);
         bytes.push(0);
     }
@@ -118,7 +120,7 @@ impl Key for InnerName {
 
 /// An optional last part. `None` sorts first.
 impl<K: Key> Key for Option<K> {
-    fn write(&self, bytes: &mut Vec<u8>) {
+    fn write(&self, bytes: &mut KeyBytes) {
         if let Some(key) = self {
             key.write(bytes);
         }
@@ -129,7 +131,7 @@ impl<K: Key> Key for Option<K> {
 }
 
 impl<A: Key, B: Key> Key for (A, B) {
-    fn write(&self, bytes: &mut Vec<u8>) {
+    fn write(&self, bytes: &mut KeyBytes) {
         self.0.write(bytes);
         self.1.write(bytes);
     }
@@ -139,7 +141,7 @@ impl<A: Key, B: Key> Key for (A, B) {
 }
 
 impl<A: Key, B: Key, C: Key> Key for (A, B, C) {
-    fn write(&self, bytes: &mut Vec<u8>) {
+    fn write(&self, bytes: &mut KeyBytes) {
         self.0.write(bytes);
         self.1.write(bytes);
         self.2.write(bytes);
@@ -150,7 +152,7 @@ impl<A: Key, B: Key, C: Key> Key for (A, B, C) {
 }
 
 impl Key for TxnId {
-    fn write(&self, bytes: &mut Vec<u8>) {
+    fn write(&self, bytes: &mut KeyBytes) {
         (self.leadership, self.number).write(bytes);
     }
     fn read(bytes: &mut Bytes) -> Option<Self> {
@@ -159,7 +161,7 @@ impl Key for TxnId {
 }
 
 impl Key for RequestId {
-    fn write(&self, bytes: &mut Vec<u8>) {
+    fn write(&self, bytes: &mut KeyBytes) {
         (self.first_sent, self.client, self.sequence).write(bytes);
     }
     fn read(bytes: &mut Bytes) -> Option<Self> {
@@ -170,8 +172,8 @@ impl Key for RequestId {
 
 /// It is never scanned by range, so its order does not matter. It can only be a key's last part.
 impl Key for Leased {
-    fn write(&self, bytes: &mut Vec<u8>) {
-        codec::encode_into(self, bytes);
+    fn write(&self, bytes: &mut KeyBytes) {
+        bytes.extend_from_slice(&codec::encode(self));
     }
     fn read(bytes: &mut Bytes) -> Option<Self> {
         codec::decode(&std::mem::take(bytes)).ok()

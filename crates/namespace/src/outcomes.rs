@@ -7,8 +7,8 @@
 //! Requests sort by when they were first sent. Nearly all belong to the last page, which is in
 //! memory, and the first pages expire whole.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
-use std::ops::Deref;
 
 use bytes::Bytes;
 use tidewater_kv::{KvError, State};
@@ -152,7 +152,7 @@ impl Page {
     }
 
     fn push(&mut self, id: &RequestId, outcome: &Outcome) {
-        id.write(&mut self.0);
+        self.0.extend_from_slice(&id.to_bytes());
         self.0.push(codec::size(outcome).try_into().expect("an outcome is a few numbers"));
         codec::encode_into(outcome, &mut self.0);
     }
@@ -170,11 +170,11 @@ impl Page {
 }
 
 impl Value for Page {
-    fn to_stored(&self) -> impl Deref<Target = [u8]> {
-        &self.0[..]
+    fn to_stored<'a>(&'a self, _: &mut [u8]) -> Cow<'a, [u8]> {
+        Cow::Borrowed(&self.0)
     }
 
-    fn from_stored(bytes: Bytes) -> Result<Page, KvError> {
+    fn from_stored(bytes: &[u8]) -> Result<Page, KvError> {
         Ok(Page(bytes.into()))
     }
 }
@@ -206,8 +206,8 @@ tidewater_formats::pin!(Wire, Metadata: |samples| {
     use tidewater_formats::example;
     let mut page = Page::default();
     page.push(&example(), &example());
-    samples.bytes("PAGES", [&PAGES.example_key()[..], &page.to_stored()].concat()).of::<Outcome>();
-    samples.bytes("last bound", LAST_BOUND.to_bytes());
+    samples.bytes("PAGES", [&PAGES.example_key()[..], &page.0].concat()).of::<Outcome>();
+    samples.bytes("last bound", LAST_BOUND.to_bytes().to_vec());
 });
 
 #[cfg(test)]

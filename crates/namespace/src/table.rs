@@ -2,8 +2,8 @@
 //!
 //! A row is stored under its table's tag, followed by its [`Key`].
 
+use std::borrow::Cow;
 use std::marker::PhantomData;
-use std::ops::Deref;
 
 use bytes::{Buf, Bytes};
 use serde::Serialize;
@@ -13,10 +13,13 @@ use tidewater_protocol::codec;
 use tidewater_protocol::inspect::Row;
 
 use crate::Inspection;
-use crate::key::{Key, TYPICAL_KEY_BYTES};
+use crate::key::{Key, KeyBytes};
 
 /// Every state machine has this table.
 const LEVEL_TAG: u8 = b'~';
+
+/// Most values are shorter than this, and are encoded on the stack.
+const SHORT_VALUE_BYTES: usize = 256;
 
 /// Rows from keys `K` to values `V`.
 pub struct Table<K, V> {
@@ -29,17 +32,18 @@ pub type Cell<V> = Table<(), V>;
 
 /// What a row can hold.
 pub trait Value: Sized {
-    fn to_stored(&self) -> impl Deref<Target = [u8]>;
-    fn from_stored(bytes: Bytes) -> Result<Self, KvError>;
+    /// It may use `buffer`.
+    fn to_stored<'a>(&'a self, buffer: &'a mut [u8]) -> Cow<'a, [u8]>;
+    fn from_stored(bytes: &[u8]) -> Result<Self, KvError>;
 }
 
 impl<V: Serialize + DeserializeOwned> Value for V {
-    fn to_stored(&self) -> impl Deref<Target = [u8]> {
-        codec::encode_shared(self)
+    fn to_stored<'a>(&'a self, buffer: &'a mut [u8]) -> Cow<'a, [u8]> {
+        codec::encode_in(self, buffer)
     }
 
-    fn from_stored(bytes: Bytes) -> Result<V, KvError> {
-        decode(&bytes)
+    fn from_stored(bytes: &[u8]) -> Result<V, KvError> {
+        decode(bytes)
     }
 }
 
@@ -61,21 +65,22 @@ impl<K: Key, V: Value> Table<K, V> {
     }
 
     pub fn get(&self, state: &dyn State, key: &K) -> Result<Option<V>, KvError> {
-        state.get(&self.encode(key))?.map(V::from_stored).transpose()
+        state.get(&self.encode(key))?.as_deref().map(V::from_stored).transpose()
     }
 
     /// Like [`Table::get`], but it never scans the row's run.
     pub fn get_alone(&self, state: &dyn State, key: &K) -> Result<Option<V>, KvError> {
-        state.get_alone(&self.encode(key))?.map(V::from_stored).transpose()
+        state.get_alone(&self.encode(key))?.as_deref().map(V::from_stored).transpose()
     }
 
     pub fn put(&self, state: &mut dyn State, key: &K, value: &V) {
-        state.write(&self.encode(key), Write::Put(&value.to_stored()));
+        state.write(&self.encode(key), Write::Put(&value.to_stored(&mut [0; SHORT_VALUE_BYTES])));
     }
 
     /// Puts a row whose key has none. If it is deleted soon, the disk hears of neither.
     pub fn insert(&self, state: &mut dyn State, key: &K, value: &V) {
-        state.write(&self.encode(key), Write::Insert(&value.to_stored()));
+        state
+            .write(&self.encode(key), Write::Insert(&value.to_stored(&mut [0; SHORT_VALUE_BYTES])));
     }
 
     pub fn delete(&self, state: &mut dyn State, key: &K) {
@@ -156,11 +161,11 @@ impl<K: Key, V: Value> Table<K, V> {
     fn decode_row((mut key, value): (Bytes, Bytes)) -> Result<(K, V), KvError> {
         key.advance(1);
         let key = K::read(&mut key).ok_or_else(|| KvError("a key cannot be decoded".into()))?;
-        Ok((key, V::from_stored(value)?))
+        Ok((key, V::from_stored(&value)?))
     }
 
-    fn encode(&self, key: &impl Key) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(TYPICAL_KEY_BYTES);
+    fn encode(&self, key: &impl Key) -> KeyBytes {
+        let mut bytes = KeyBytes::new();
         bytes.push(self.tag);
         key.write(&mut bytes);
         bytes
@@ -191,7 +196,7 @@ impl<K: Key + Serialize + DeserializeOwned, V: Value> Table<K, V> {
     }
 
     pub fn example_key(&self) -> Vec<u8> {
-        self.encode(&tidewater_formats::example::<K>())
+        self.encode(&tidewater_formats::example::<K>()).to_vec()
     }
 }
 

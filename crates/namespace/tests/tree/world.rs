@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_kv::{KvError, MemoryState, Scan, State, Write};
+use tidewater_kv::{KvError, MemoryState, Scan, State, ValueRef, Write};
 use tidewater_namespace::coordinator::{self, Driver, Reply, Txn};
 use tidewater_namespace::shard::{self, Polled, Query, Reading};
 use tidewater_namespace::{Coordinator, Shard};
@@ -44,7 +44,7 @@ pub struct CountingState {
 }
 
 impl State for CountingState {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+    fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
         self.read.update(|read| read + 1);
         self.rows.get(key)
     }

@@ -7,6 +7,8 @@ mod since;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -79,15 +81,23 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Like [`encode`], with one allocation for a short value where a `Vec` made into `Bytes` takes two.
 pub fn encode_shared<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    let mut buffer = [0; SHORT_BYTES];
-    let capacity = match first_pass(|| postcard::to_slice(value, &mut buffer).map(|it| it.len())) {
-        (Ok(len), false) => return Bytes::copy_from_slice(&buffer[..len]),
-        (Ok(len), true) => return [&buffer[..len], &trailer_of(value)].concat().into(),
-        (Err(_), _) => 8 * SHORT_BYTES,
-    };
-    let mut bytes = Vec::with_capacity(capacity);
-    encode_into(value, &mut bytes);
-    bytes.into()
+    match encode_in(value, &mut [0; SHORT_BYTES]) {
+        Cow::Borrowed(bytes) => Bytes::copy_from_slice(bytes),
+        Cow::Owned(bytes) => bytes.into(),
+    }
+}
+
+/// Like [`encode`], with no allocation if the value fits `buffer`.
+pub fn encode_in<'a, T: Serialize + ?Sized>(value: &T, buffer: &'a mut [u8]) -> Cow<'a, [u8]> {
+    match first_pass(|| postcard::to_slice(value, buffer).map(|it| it.len())) {
+        (Ok(len), false) => Cow::Borrowed(&buffer[..len]),
+        (Ok(len), true) => [&buffer[..len], &trailer_of(value)].concat().into(),
+        (Err(_), _) => {
+            let mut bytes = Vec::with_capacity(8 * SHORT_BYTES);
+            encode_into(value, &mut bytes);
+            bytes.into()
+        }
+    }
 }
 
 /// Appends the encoding of `value` to `bytes`.

@@ -78,7 +78,7 @@ fn rows<'a>(state: &'a dyn State, from: &Cursor) -> impl Iterator<Item = Counted
         };
         start.into_iter().flat_map(move |start| table.scan(state, &(), &start)).map(move |row| {
             let (key, value) = row?;
-            let cursor = Cursor::At(counted, key.to_bytes().into());
+            let cursor = Cursor::At(counted, key.to_bytes().to_vec().into());
             let (dir, item) = describe(key, value);
             Ok((cursor, dir, item))
         })
