@@ -37,6 +37,10 @@ impl State for Detached {
         }
     }
 
+    fn get_in_memory(&self, _: &[u8]) -> Option<Option<ValueRef<'_>>> {
+        None
+    }
+
     /// This also extends the run's front, so that the next scan of it needs no copy.
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
         self.check(from);

@@ -12,6 +12,7 @@
 //!
 //! 1. `state` and `store`: the two interfaces, above and below.
 //! 2. `overlay`, `layer`, `records` and `order`: the writes that are still in memory, and how they are flushed.
+//!    `cells` is a shortcut to a machine's settings.
 //! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `row`, `run` and
 //!    `front` are what it holds, and `resident` lets a reader avoid waiting for a slow disk.
 //!    `detached` lets it scan without holding up the writer.
@@ -19,6 +20,7 @@
 //!    `sectors` tells those from a disk that fails. `room` is how full that disk is.
 
 mod cache;
+mod cells;
 mod damage;
 mod detached;
 mod disk;

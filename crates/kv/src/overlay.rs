@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::{Bytes, BytesMut};
 
+use crate::cells::Cells;
 use crate::detached::Detached;
 use crate::layer::{Change, Layer};
 use crate::records::RecordId;
@@ -19,6 +20,7 @@ pub struct Overlay {
     dirty: Layer,
     /// On its way to the store. Until it is there, it answers for its keys.
     flushing: Arc<Layer>,
+    cells: Cells,
 }
 
 /// The writes that an [`Overlay`] has handed over for the store.
@@ -58,7 +60,12 @@ impl Overlay {
     /// may write to them while this is in use.
     pub fn new(below: Arc<dyn Source>, cache: Arc<Cache>, prefix: Bytes) -> Overlay {
         let below = Arc::new(Stored::new(below, cache, prefix));
-        Overlay { below, dirty: Layer::default(), flushing: Arc::default() }
+        Overlay {
+            below,
+            dirty: Layer::default(),
+            flushing: Arc::default(),
+            cells: Cells::default(),
+        }
     }
 
     /// About how much memory the writes since the last flush began take. Only a flush lowers it.
@@ -86,7 +93,12 @@ impl Overlay {
     /// A copy that later writes do not reach, given the store as it is at this moment.
     pub fn freeze(&self, frozen: Arc<dyn Source>) -> Overlay {
         let (dirty, flushing) = (self.dirty.clone(), self.flushing.clone());
-        Overlay { below: Arc::new(self.below.within(frozen)), dirty, flushing }
+        Overlay {
+            below: Arc::new(self.below.within(frozen)),
+            dirty,
+            flushing,
+            cells: Cells::default(),
+        }
     }
 
     /// Every key from `from` on.
@@ -109,6 +121,14 @@ impl Overlay {
 
     /// The value at `key`, or what must be fetched to know it.
     pub(crate) fn in_memory(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, Wanted> {
+        let &[cell] = key else { return self.in_layers_or_cache(key) };
+        if let Some(known) = self.cells.get(cell) {
+            return Ok(known);
+        }
+        self.in_layers_or_cache(key).inspect(|value| self.cells.keep(cell, value.as_deref()))
+    }
+
+    fn in_layers_or_cache(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, Wanted> {
         match self.dirty.get(key).or_else(|| self.flushing.get(key)) {
             Some(value) => Ok(value.map(ValueRef::from)),
             None => self.below.cached(key),
@@ -126,11 +146,18 @@ impl State for Overlay {
         self.in_memory(key).or_else(|_| Ok(self.below.load_row(key)?.map(Into::into)))
     }
 
+    fn get_in_memory(&self, key: &[u8]) -> Option<Option<ValueRef<'_>>> {
+        self.in_memory(key).ok()
+    }
+
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
         self.range(from, Some(to))
     }
 
     fn write(&mut self, key: &[u8], write: Write) {
+        if let &[cell] = key {
+            self.cells.forget(cell);
+        }
         self.dirty.write(key, write);
     }
 

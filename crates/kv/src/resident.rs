@@ -67,6 +67,10 @@ impl State for Resident<'_> {
         self.overlay.in_memory(key).map_err(|_| self.give_up(Wanted::Row(Key::from_slice(key))))
     }
 
+    fn get_in_memory(&self, key: &[u8]) -> Option<Option<ValueRef<'_>>> {
+        self.overlay.get_in_memory(key)
+    }
+
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
         match self.overlay.below.wanted_to_scan(from, to) {
             Some(wanted) => Box::new(std::iter::once(Err(self.give_up(wanted)))),

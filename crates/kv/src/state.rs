@@ -39,6 +39,9 @@ pub trait State {
         self.get(key)
     }
 
+    /// The same, if that is known without the store.
+    fn get_in_memory(&self, key: &[u8]) -> Option<Option<ValueRef<'_>>>;
+
     /// Every key from `from` up to, but not including, `to`. Empty unless `from < to`.
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_>;
 
@@ -83,6 +86,10 @@ pub struct MemoryState(BTreeMap<Bytes, Bytes>);
 impl State for MemoryState {
     fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
         Ok(self.0.get(key).map(|value| value[..].into()))
+    }
+
+    fn get_in_memory(&self, key: &[u8]) -> Option<Option<ValueRef<'_>>> {
+        self.get(key).ok()
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {

@@ -7,6 +7,8 @@ use bytes::Bytes;
 
 use crate::row::Row;
 
+pub const SHORT_BYTES: usize = 6;
+
 /// The bytes of one value.
 #[derive(Clone)]
 pub struct ValueRef<'a>(pub(crate) Place<'a>);
@@ -17,6 +19,8 @@ pub enum Place<'a> {
     Shared(Bytes),
     /// The end of a cached row, from this byte on.
     Row(Row, usize),
+    /// So many of these.
+    Short([u8; SHORT_BYTES], u8),
 }
 
 impl Deref for ValueRef<'_> {
@@ -28,6 +32,7 @@ impl Deref for ValueRef<'_> {
             Place::Borrowed(bytes) => bytes,
             Place::Shared(bytes) => bytes,
             Place::Row(row, start) => &row.bytes()[*start..],
+            Place::Short(bytes, length) => &bytes[..usize::from(*length)],
         }
     }
 }

@@ -73,6 +73,11 @@ impl<K: Key, V: Value> Table<K, V> {
         state.get_alone(&self.encode(key))?.as_deref().map(V::from_stored).transpose()
     }
 
+    /// Like [`Table::get`], but only if memory has the answer.
+    pub fn get_in_memory(&self, state: &dyn State, key: &K) -> Option<Result<Option<V>, KvError>> {
+        Some(state.get_in_memory(&self.encode(key))?.as_deref().map(V::from_stored).transpose())
+    }
+
     pub fn put(&self, state: &mut dyn State, key: &K, value: &V) {
         state.write(&self.encode(key), Write::Put(&value.to_stored(&mut [0; SHORT_VALUE_BYTES])));
     }

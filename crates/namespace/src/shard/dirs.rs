@@ -64,8 +64,10 @@ pub fn last_unless_removed_by(
 }
 
 pub fn entry(state: &dyn State, dir: DirId, name: &Name) -> Result<Option<Found>, KvError> {
-    let live = get(state, dir)?;
-    entry_in(state, dir, name, live.is_some_and(|live| live.has_many_tombstones()))
+    ENTRIES.get_in_memory(state, &(dir, name.clone())).unwrap_or_else(|| {
+        let live = get(state, dir)?;
+        entry_in(state, dir, name, live.is_some_and(|live| live.has_many_tombstones()))
+    })
 }
 
 /// Like [`entry`], for a caller who has read the directory's own row.
@@ -186,7 +188,8 @@ fn swap(
 ) -> Result<Option<Entry>, KvError> {
     let (dir, old) = (key.0, ENTRIES.get_alone(state, &key)?);
     let counted = old.as_ref().map(|old| Item::of_entry(&old.entry));
-    usage::note(state, dir, (Counted::Entries, &key), counted, entry.as_ref().map(Item::of_entry))?;
+    let new = entry.as_ref().map(Item::of_entry);
+    let listed = usage::change(state, (Counted::Entries, &key), counted, new)?;
     let replaced_by = match (&old, &entry, &ending) {
         (Some(_), Some(Entry::File(new)), Ending::Removed) => Some(new.id),
         _ => None,
@@ -205,17 +208,11 @@ fn swap(
         Some(new) => ENTRIES.put(state, &key, &new),
         None => ENTRIES.delete(state, &key),
     }
-    let Some(old) = old else { return Ok(None) };
-    let past = Past {
-        found: old.clone(),
-        ending,
-        replaced_by,
-        bulk: None,
-        shared_bytes,
-        successors: None,
-    };
-    history::add_entry(state, dir, time, key.1, past)?;
-    Ok(Some(old.entry))
+    let Some(old) = old else { return usage::count(state, dir, &[listed]).map(|()| None) };
+    let past = Past { found: old, ending, replaced_by, bulk: None, shared_bytes, successors: None };
+    let ended = history::add_entry(state, dir, time, key.1, &past)?;
+    usage::count(state, dir, &[listed, ended])?;
+    Ok(Some(past.found.entry))
 }
 
 /// Makes an empty directory. The coordinator has seen to it that no directory has ever had that id.

@@ -19,7 +19,7 @@ use tidewater_protocol::{DirId, Directory, Entry, File, FileId, Name, Time, Time
 
 use super::dirs::Live;
 use super::held::{self, Awaited};
-use super::usage::{self, Counted, Item};
+use super::usage::{self, Counted, Item, ItemChange};
 use crate::Inspection;
 use crate::key::InnerName;
 use crate::table::{Cell, Table, due_keys};
@@ -101,21 +101,22 @@ impl Ending {
     }
 }
 
-pub fn add_entry(
+/// Returns what the caller must [count](usage::count).
+pub(super) fn add_entry(
     state: &mut dyn State,
     dir: DirId,
     until: Time,
     name: Name,
-    past: Past,
-) -> Result<(), KvError> {
+    past: &Past,
+) -> Result<Option<ItemChange>, KvError> {
     let found = &past.found;
     assert!(found.since < until, "the versions of one name are in the order of their times");
     let listed = Timed { time: found.since, value: Listed::from(found) };
     BY_TIME.put(state, &((dir, class_of(found, until)), until, name.clone()), &listed);
     let key = (dir, InnerName(name.clone()), until);
-    PAST_ENTRIES.put(state, &key, &past);
+    PAST_ENTRIES.put(state, &key, past);
     ENDED.put(state, &(until, dir, Some(name)), &());
-    usage::note(state, dir, (Counted::History, &key), None, Some(Item::of_past(&past)))
+    usage::change(state, (Counted::History, &key), None, Some(Item::of_past(past)))
 }
 
 /// The names whose versions have ended after `time`, oldest first. `None` stands for a directory's own version.

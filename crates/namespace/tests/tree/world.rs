@@ -49,6 +49,10 @@ impl State for CountingState {
         self.rows.get(key)
     }
 
+    fn get_in_memory(&self, _: &[u8]) -> Option<Option<ValueRef<'_>>> {
+        None
+    }
+
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
         self.read.update(|read| read + 1);
         Box::new(self.rows.scan(from, to).inspect(|_| self.read.update(|read| read + 1)))

@@ -11,7 +11,7 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::DirId;
 use tidewater_protocol::quota::Usage;
 
-use super::{ACCOUNTS, Item, OWNERS, replace, totals};
+use super::{ACCOUNTS, Item, ItemChange, OWNERS, count, totals};
 use crate::key::Key;
 use crate::shard::files::holds;
 use crate::shard::{dirs, history, unfinished};
@@ -49,17 +49,28 @@ pub fn is_counted(state: &dyn State) -> Result<bool, KvError> {
 pub(in crate::shard) fn note(
     state: &mut dyn State,
     dir: DirId,
-    (table, key): (Counted, &impl Key),
+    row: (Counted, &impl Key),
     old: Option<Item>,
     new: Option<Item>,
 ) -> Result<(), KvError> {
+    let change = change(state, row, old, new)?;
+    count(state, dir, &[change])
+}
+
+/// What must be [counted](count) when such a row goes from `old` to `new`, if anything.
+pub(in crate::shard) fn change(
+    state: &dyn State,
+    (table, key): (Counted, &impl Key),
+    old: Option<Item>,
+    new: Option<Item>,
+) -> Result<Option<ItemChange>, KvError> {
     let (old, new) = (old.unwrap_or_default(), new.unwrap_or_default());
     let counts = old != new
         && match CURSOR.load(state)? {
             Cursor::At(reached, next) => (table, &key.to_bytes()[..]) < (reached, &next[..]),
             Cursor::AtEnd => true,
         };
-    if counts { replace(state, dir, old, new) } else { Ok(()) }
+    Ok(counts.then_some(ItemChange { old, new }))
 }
 
 type CountedRow = Result<(Cursor, DirId, Item), KvError>;
@@ -99,7 +110,7 @@ pub(super) fn count_batch(state: &mut dyn State) -> Result<(), KvError> {
     let batch = rows(state, &CURSOR.load(state)?).take(PRUNE_BATCH + 1);
     let mut batch = batch.collect::<Result<Vec<_>, _>>()?.into_iter();
     for (_, dir, item) in batch.by_ref().take(PRUNE_BATCH) {
-        replace(state, dir, Item::default(), item)?;
+        count(state, dir, &[Some(ItemChange { old: Item::default(), new: item })])?;
     }
     CURSOR.put(state, &(), &batch.next().map_or(Cursor::AtEnd, |row| row.0));
     Ok(())

@@ -16,13 +16,14 @@ mod purging;
 pub(super) mod remains;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::quota::{Amount, Usage};
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{DirId, Entry, File, Time};
 
-pub(super) use self::counting::{Counted, note};
+pub(super) use self::counting::{Counted, change, note};
 pub use self::counting::{is_counted, recount};
 pub(super) use self::discounts::pass_discount;
 pub use self::labels::{Label, Unspread, Whereabouts, unspread, whereabouts};
@@ -138,24 +139,40 @@ impl Item {
     }
 }
 
-/// Counts `new` in place of `old`.
-fn replace(state: &mut dyn State, dir: DirId, old: Item, new: Item) -> Result<(), KvError> {
-    let mut change = new.usage;
-    change += -old.usage;
+/// One row's items before and after.
+#[derive(Clone, Copy)]
+pub(super) struct ItemChange {
+    old: Item,
+    new: Item,
+}
+
+/// Counts changes to rows of `dir`. Those of one step come together, so that they share the reads and writes of the sums.
+pub(super) fn count(
+    state: &mut dyn State,
+    dir: DirId,
+    changes: &[Option<ItemChange>],
+) -> Result<(), KvError> {
+    if changes.iter().all(Option::is_none) {
+        return Ok(());
+    }
     let mut account = account(state, dir)?;
-    account.usage += change;
-    for &quota in &account.quotas {
-        change_total(state, quota, |total| total.usage += change)?;
+    let mut by_owner = SmallVec::<[(u32, Usage); 2]>::new();
+    for &ItemChange { old, new } in changes.iter().flatten() {
+        let mut change = new.usage;
+        change += -old.usage;
+        account.usage += change;
+        add_to_quotas(state, &account.quotas, change)?;
+        for (owner, change) in [(old.owner, -old.usage), (new.owner, new.usage)] {
+            match by_owner.iter_mut().find(|(uid, _)| Some(*uid) == owner) {
+                Some((_, sum)) => *sum += change,
+                None => by_owner.extend(owner.map(|uid| (uid, change))),
+            }
+        }
+        purging::index(state, dir, old, u64::wrapping_sub)?;
+        purging::index(state, dir, new, u64::wrapping_add)?;
     }
     store(state, dir, &account)?;
-    if old.owner == new.owner {
-        add_to_owner(state, new.owner, change)?;
-    } else {
-        add_to_owner(state, old.owner, -old.usage)?;
-        add_to_owner(state, new.owner, new.usage)?;
-    }
-    purging::index(state, dir, old, u64::wrapping_sub)?;
-    purging::index(state, dir, new, u64::wrapping_add)
+    by_owner.into_iter().try_for_each(|(uid, change)| add_to_owner(state, uid, change))
 }
 
 fn store(state: &mut dyn State, dir: DirId, account: &Account) -> Result<(), KvError> {
@@ -167,8 +184,7 @@ fn store(state: &mut dyn State, dir: DirId, account: &Account) -> Result<(), KvE
     Ok(())
 }
 
-fn add_to_owner(state: &mut dyn State, owner: Option<u32>, change: Usage) -> Result<(), KvError> {
-    let Some(uid) = owner else { return Ok(()) };
+fn add_to_owner(state: &mut dyn State, uid: u32, change: Usage) -> Result<(), KvError> {
     let mut usage = OWNERS.get(state, &uid)?.unwrap_or_default();
     usage += change;
     match usage == Usage::default() {
