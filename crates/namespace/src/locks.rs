@@ -65,17 +65,19 @@ pub fn needed_by(request: &Mutation, shards: ShardCount) -> Vec<Lock> {
         ],
         _ => [None, None],
     };
-    let questions = question.into_iter().chain(shares.into_iter().flatten());
-    conditions
-        .chain(questions.map(Lock::Ask))
-        .chain(names)
-        .chain(other)
-        .chain(original)
-        .chain(succeeded)
-        .chain(descendants)
-        .chain(shared)
-        .chain(lease)
-        .collect()
+    // One chain of all these would be copied at each link, and cost about as much as the rules do.
+    let mut locks = Vec::with_capacity(2);
+    locks.extend(conditions);
+    locks.extend(question.map(Lock::Ask));
+    shares.into_iter().flatten().for_each(|question| locks.push(Lock::Ask(question)));
+    names.for_each(|name| locks.push(name));
+    locks.extend(other);
+    locks.extend(original);
+    locks.extend(succeeded);
+    locks.extend(descendants);
+    locks.extend(shared);
+    locks.extend(lease);
+    locks
 }
 
 pub fn on_lease(on: Leased) -> Lock {
@@ -200,8 +202,8 @@ impl Locks {
         self.others.get(lock).copied()
     }
 
-    pub fn shared_records(&self) -> SharedRecords {
-        self.shared.clone()
+    pub fn shared_records(&self) -> &SharedRecords {
+        &self.shared
     }
 
     /// The intent that locks a whole directory.

@@ -48,11 +48,31 @@ pub struct ReplyCache {
     bounds: BTreeSet<RequestId>,
     /// A copy of the page at [`LAST_BOUND`].
     last: Page,
+    /// What is known of that page without going through it.
+    outline: Outline,
+}
+
+/// Nearly every request is newer than all that came before, and so is known to be new, and to belong to the last page.
+#[derive(Debug)]
+struct Outline {
+    slots: usize,
+    newest: Option<RequestId>,
+}
+
+impl Outline {
+    fn of(page: &Page) -> Outline {
+        Outline { slots: page.slots().count(), newest: page.slots().max().map(id_in) }
+    }
+
+    fn is_before(&self, id: &RequestId) -> bool {
+        self.newest.is_some_and(|newest| newest < *id)
+    }
 }
 
 impl ReplyCache {
     pub fn load(state: &dyn State) -> Result<ReplyCache, KvError> {
-        Ok(ReplyCache { bounds: [LAST_BOUND].into(), last: page_at(state, &LAST_BOUND)? })
+        let last = page_at(state, &LAST_BOUND)?;
+        Ok(ReplyCache { bounds: [LAST_BOUND].into(), outline: Outline::of(&last), last })
     }
 
     /// The reply to a request that must not be run, because it has been or may have been.
@@ -66,7 +86,8 @@ impl ReplyCache {
             LAST_BOUND => &self.last,
             bound => &page_at(state, &bound)?,
         };
-        Ok(match page.find(id) {
+        let slot = if self.outline.is_before(id) { None } else { page.find(id) };
+        Ok(match slot {
             Some(_) if planted::is(Bug::ForgetOutcomes) => None,
             Some(slot) => Some(Ok(decode(&slot[ID_BYTES + 1..])?)),
             None => is_past_horizon(id, now).then_some(Err(RpcError::Expired)),
@@ -91,7 +112,17 @@ impl ReplyCache {
             _ => &mut page_at(state, &bound)?,
         };
         page.push(id, outcome);
-        if let Some((new_bound, lowest)) = page.split_if_full() {
+        let slots = match bound {
+            LAST_BOUND => {
+                self.outline.slots += 1;
+                self.outline.newest = self.outline.newest.max(Some(*id));
+                self.outline.slots
+            }
+            _ => page.slots().count(),
+        };
+        if slots >= FULL_SLOTS {
+            let (new_bound, lowest) = page.split();
+            self.outline.slots -= if bound == LAST_BOUND { SPLIT_SLOTS } else { 0 };
             PAGES.put(state, &new_bound, &lowest);
             if self.bounds.contains(&bound) {
                 self.bounds.insert(new_bound);
@@ -119,17 +150,21 @@ impl ReplyCache {
         }
         if self.is_last_expired(now) {
             self.last.0.clear();
+            self.outline = Outline::of(&self.last);
             PAGES.delete(state, &LAST_BOUND);
         }
         Ok(())
     }
 
     fn is_last_expired(&self, now: Time) -> bool {
-        self.last.slots().max().is_some_and(|newest| is_past_horizon(&id_in(newest), now))
+        self.outline.newest.is_some_and(|newest| is_past_horizon(&newest, now))
     }
 
     /// The bound of the page that `id` belongs to.
     fn bound_of(&self, state: &dyn State, id: &RequestId) -> Result<RequestId, KvError> {
+        if self.outline.is_before(id) {
+            return Ok(LAST_BOUND);
+        }
         if self.bounds.first() < Some(id) {
             return Ok(*self.bounds.range(id..).next().expect("nothing is above the last bound"));
         }
@@ -153,19 +188,22 @@ impl Page {
 
     fn push(&mut self, id: &RequestId, outcome: &Outcome) {
         self.0.extend_from_slice(&id.to_bytes());
-        self.0.push(codec::size(outcome).try_into().expect("an outcome is a few numbers"));
+        let start = self.0.len() + 1;
+        self.0.push(0);
         codec::encode_into(outcome, &mut self.0);
+        self.0[start - 1] = (self.0.len() - start).try_into().expect("an outcome is a few numbers");
     }
 
     /// Takes out the lowest requests, and returns their bound and their page.
-    fn split_if_full(&mut self) -> Option<(RequestId, Page)> {
-        self.slots().nth(FULL_SLOTS - 1)?;
+    fn split(&mut self) -> (RequestId, Page) {
         let mut slots: Vec<_> = self.slots().collect();
         slots.sort_unstable();
         let (lowest, rest) = slots.split_at(SPLIT_SLOTS);
         let split = (id_in(lowest[SPLIT_SLOTS - 1]), Page(lowest.concat()));
-        self.0 = rest.concat();
-        Some(split)
+        let rest = rest.concat();
+        self.0.clear();
+        self.0.extend(rest);
+        split
     }
 }
 

@@ -6,6 +6,7 @@
 //! retired gets no more chores, and all that it has expire.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
@@ -84,7 +85,8 @@ impl Files {
         let recent = queue.and_then(|queue| queue.recent.since(from.max(known)));
         let stored = recent.is_none().then(|| CHORES.scan(state, &region, &from.max(known)));
         let stored = stored.into_iter().flatten().map(|row| Ok(row?.1));
-        let mut rows = recent.into_iter().flatten().cloned().map(Ok).chain(stored).peekable();
+        let mut rows =
+            recent.into_iter().flatten().map(|it| Ok((**it).clone())).chain(stored).peekable();
         if let Some(first) = first.filter(|_| from <= known) {
             match rows.peek() {
                 Some(Ok(chore)) => first.store(chore.number, Relaxed),
@@ -230,7 +232,7 @@ impl Files {
         let number = self.counts.next_chore;
         let chore =
             ReplicationTask { number, since, file, kind, layout: layout.clone(), abandoned: None };
-        self.queue_in(state, &chore, |region| kind == ChoreKind::Erase || region != layout.origin);
+        self.queue_in(state, chore, |region| kind == ChoreKind::Erase || region != layout.origin);
         number
     }
 
@@ -246,16 +248,16 @@ impl Files {
         let abandoned = Some(spans.map(|all| all.iter().map(|it| it.number).collect()));
         let (number, kind) = (self.counts.next_chore, ChoreKind::Erase);
         let chore = ReplicationTask { number, since, file, kind, layout, abandoned };
-        self.queue_in(state, &chore, |region| region == origin);
+        self.queue_in(state, chore, |region| region == origin);
     }
 
     fn queue_in(
         &mut self,
         state: &mut dyn State,
-        chore: &ReplicationTask,
+        chore: ReplicationTask,
         is_for: impl Fn(RegionId) -> bool,
     ) {
-        let number = chore.number;
+        let (number, chore) = (chore.number, &Arc::new(chore));
         assert_eq!(number, self.counts.next_chore, "chores are queued in order");
         for region in self.all_regions() {
             if !self.is_retired(region) && is_for(region) {
@@ -330,7 +332,7 @@ impl Files {
             self.change_chore(
                 state,
                 region,
-                ReplicationTask { kind: ChoreKind::CopyLost, ..chore },
+                ReplicationTask { kind: ChoreKind::CopyLost, ..Arc::unwrap_or_clone(chore) },
             );
         }
         Ok(())
@@ -340,7 +342,8 @@ impl Files {
         for region in self.all_regions() {
             let chore = self.counted_chore(state, region, number)?;
             if let Some(chore) = chore.filter(|chore| chore.kind == ChoreKind::CopyLost) {
-                let chore = ReplicationTask { kind: ChoreKind::Copy, ..chore };
+                let chore =
+                    ReplicationTask { kind: ChoreKind::Copy, ..Arc::unwrap_or_clone(chore) };
                 self.counts.backlog_bytes[usize::from(region.0)] += bytes_to_copy(&chore);
                 COUNTS.put(state, &(), &self.counts);
                 self.change_queue(state, region, |queue| queue.lost_files -= 1);
@@ -357,13 +360,13 @@ impl Files {
         state: &dyn State,
         region: RegionId,
         number: u64,
-    ) -> Result<Option<ReplicationTask>, KvError> {
+    ) -> Result<Option<Arc<ReplicationTask>>, KvError> {
         if self.is_retired(region) {
             return Ok(None);
         }
         match self.queue(region).recent.since(number) {
             Some(mut recent) => Ok(recent.next().filter(|chore| chore.number == number).cloned()),
-            None => CHORES.get(state, &(region, number)),
+            None => Ok(CHORES.get(state, &(region, number))?.map(Arc::new)),
         }
     }
 

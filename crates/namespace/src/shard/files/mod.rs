@@ -13,6 +13,7 @@ mod shares;
 mod survivors;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -353,8 +354,10 @@ impl Files {
         Ok(())
     }
 
-    pub(super) fn begin_command(&mut self, being_shared: SharedRecords) {
-        self.being_shared = being_shared;
+    pub(super) fn begin_command(&mut self, being_shared: &SharedRecords) {
+        if !Arc::ptr_eq(&self.being_shared, being_shared) {
+            self.being_shared = being_shared.clone();
+        }
         self.spans_purged = 0;
     }
 

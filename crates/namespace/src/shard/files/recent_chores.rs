@@ -4,6 +4,7 @@
 //! It only saves time, so replicas need not agree on it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use tidewater_protocol::upkeep::ReplicationTask;
 
@@ -15,19 +16,19 @@ const MAX_SPANS: usize = 2 * MAX_CHORES;
 pub struct RecentChores {
     /// Every chore from this number on is here. It is unknown until one is added.
     whole_from: Option<u64>,
-    /// In order.
-    chores: VecDeque<ReplicationTask>,
+    /// In order. The regions share them.
+    chores: VecDeque<Arc<ReplicationTask>>,
     spans: usize,
 }
 
 impl RecentChores {
     /// The chores from `number` on, if all of them are here.
-    pub fn since(&self, number: u64) -> Option<impl Iterator<Item = &ReplicationTask>> {
+    pub fn since(&self, number: u64) -> Option<impl Iterator<Item = &Arc<ReplicationTask>>> {
         (number >= self.whole_from?).then(|| self.chores.range(self.place_of(number)..))
     }
 
     /// Takes a chore with a higher number than any before.
-    pub fn add(&mut self, chore: &ReplicationTask) {
+    pub fn add(&mut self, chore: &Arc<ReplicationTask>) {
         self.whole_from.get_or_insert(chore.number);
         if self.chores.len() == MAX_CHORES {
             self.forget_through(self.chores[0].number);
@@ -60,6 +61,12 @@ impl RecentChores {
     }
 
     fn place_of(&self, number: u64) -> usize {
-        self.chores.partition_point(|chore| chore.number < number)
+        // Chores are done in order, and each one that a search looks at is cold in the processor's cache.
+        match self.chores.front() {
+            Some(first) if first.number < number => {
+                self.chores.partition_point(|chore| chore.number < number)
+            }
+            _ => 0,
+        }
     }
 }
