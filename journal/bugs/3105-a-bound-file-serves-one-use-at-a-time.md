@@ -14,7 +14,7 @@ The kernel changes the inode's length by itself at such an open and at each writ
 **Fix of `stat`.** The kernel sends the same request for `fstat`, and the mount used to take it for one whenever the file was open. It now looks at the caller's system call each time, and asks the cluster if that has a path and the file is bound.
 If it cannot see the call, and the bound file has been rewritten, either length could be wrong, so it gives `ESTALE`.
 
-**Cost.** Each `fstat` of an open file reads the caller's system call from `/proc`, or its table of mounts if the call cannot be seen. That is not measured.
+**Cost.** Each `fstat` of an open file reads the caller's system call from `/proc`, or its table of mounts if the call cannot be seen. The thread that takes the request reads the call itself: see [mount-default-speed.md](../mount-default-speed.md).
 
 **What remains.** Of a caller outside the mount's pid namespace not even the mounts can be seen. To refuse there would fail each `fstat` of any rewritten file, bound or not, so its `stat` of a bound file still shows what is open.
 

@@ -74,7 +74,18 @@ impl PathPrefetcher {
         self.trails.lock().retain(|_, trail| trail.asked.at.elapsed() < LIFETIME);
     }
 
-    /// Answers a lookup from the caller's `trail`, or from a new one, unless it must be made alone.
+    /// Takes the caller's trail, if its lookup at `place` is the next step. The caller then acts with the groups that were
+    /// read for the first.
+    pub async fn resume(&self, caller: &Caller, place: &Place) -> Option<Trail> {
+        let trail = self.take(caller.thread)?;
+        let (own, client) = trail.owner.as_ref()?;
+        let goes_on = trail.steps.front().is_some_and(|(next, _)| next == place)
+            && self.call_of(caller).await.is_some_and(|call| call == *own)
+            && caller.go_on_with(client);
+        goes_on.then_some(trail)
+    }
+
+    /// Answers a lookup from the `trail` that it has [resumed](Self::resume), or from a new one, unless it must be made alone.
     pub async fn answer(
         &self,
         caller: &Caller,
@@ -83,10 +94,9 @@ impl PathPrefetcher {
         changes: &Changes,
     ) -> Option<(Answer, Asked)> {
         let mut trail = match trail {
-            Some(trail) if self.goes_on(caller, &trail, place).await => trail,
-            _ => Box::pin(self.trace(caller, place, Asked::now(changes))).await?,
+            Some(trail) => trail,
+            None => Box::pin(self.trace(caller, place, Asked::now(changes))).await?,
         };
-        trail.owner.iter().for_each(|(_, client)| caller.go_on_with(client));
         let ((_, answer), asked) = (trail.steps.pop_front()?, trail.asked);
         // The kernel knows of its own changes, and would take an older answer for a newer change.
         if changes.may_include(place, asked.stamp) {
@@ -96,12 +106,6 @@ impl PathPrefetcher {
             self.trails.lock().insert(caller.thread, trail);
         }
         Some((answer, asked))
-    }
-
-    async fn goes_on(&self, caller: &Caller, trail: &Trail, place: &Place) -> bool {
-        let Some((own, _)) = &trail.owner else { return true };
-        trail.steps.front().is_some_and(|(next, _)| next == place)
-            && self.call_of(caller).await.is_some_and(|call| call == *own)
     }
 
     /// The system call that the caller is in, if that can be read now.
@@ -118,7 +122,7 @@ impl PathPrefetcher {
     async fn trace(&self, caller: &Caller, from: &Place, asked: Asked) -> Option<Trail> {
         let call = self.call_of(caller).await?;
         let routes = routes(&call.paths, from.name.as_bytes());
-        if routes.iter().all(|names| names.len() == 1) {
+        if routes.iter().all(|names| names.len() == 1) || caller.has_unknown_groups() != Ok(false) {
             return None;
         }
         let client = caller.client().with_timeout(TIMEOUT);
