@@ -5,7 +5,6 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidewater_kv::{KvError, MemoryState, Scan, State, ValueRef, Write};
 use tidewater_namespace::coordinator::{self, Driver, Reply, Txn};
 use tidewater_namespace::shard::{self, Polled, Query, Reading};
