@@ -320,7 +320,7 @@ impl Log for Tenant {
 impl Source for Tenant {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
         self.note_read(key)?;
-        self.lock().image.store.get(key)
+        Ok(self.lock().image.store.get(key)?.map(Bytes::from))
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
@@ -342,7 +342,7 @@ impl Store for Tenant {
         let Hardware { image, journal, .. } = &mut *self.lock_to_write()?;
         journal.iter_mut().for_each(|(writes, _)| writes.last += 1);
         for (key, value) in batch {
-            image.undo.push((key.clone(), image.store.get(&key)?));
+            image.undo.push((key.clone(), image.store.get(&key)?.map(Bytes::from)));
             set(&mut image.store, key, value);
         }
         if sync {

@@ -245,7 +245,7 @@ tidewater_formats::pin!(Wire, Metadata: |samples| {
     let mut page = Page::default();
     page.push(&example(), &example());
     samples.bytes("PAGES", [&PAGES.example_key()[..], &page.0].concat()).of::<Outcome>();
-    samples.bytes("last bound", LAST_BOUND.to_bytes().to_vec());
+    samples.bytes("last bound", LAST_BOUND.to_bytes());
 });
 
 #[cfg(test)]
