@@ -2,15 +2,17 @@
 
 use std::cmp::Ordering;
 use std::iter::Peekable;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Bytes, BytesMut};
 
+use crate::cells::Cells;
 use crate::detached::Detached;
 use crate::layer::{Change, Layer};
+use crate::records::RecordId;
 use crate::run::{Head, head_of};
 use crate::stored::{Stored, Wanted, successor};
-use crate::{Batch, Cache, KvError, Scan, Source, State, Write};
+use crate::{Batch, Cache, KvError, Scan, Source, State, ValueRef, Write};
 
 /// A write-back [`State`]. Writing to it never touches the disk.
 pub struct Overlay {
@@ -18,31 +20,38 @@ pub struct Overlay {
     dirty: Layer,
     /// On its way to the store. Until it is there, it answers for its keys.
     flushing: Arc<Layer>,
+    cells: Cells,
 }
 
 /// The writes that an [`Overlay`] has handed over for the store.
 pub struct Changes {
     below: Arc<Stored>,
     layer: Arc<Layer>,
+    /// They are sorted by the thread that writes them.
+    in_order: OnceLock<Vec<RecordId>>,
 }
 
 impl Changes {
     /// Adds them to `batch`, under their prefix.
     pub fn add_to(&self, batch: &mut Batch) {
         // They share one buffer, which saves two allocations for each.
-        let mut buffer = BytesMut::with_capacity(self.layer.most_bytes(self.below.prefix.len()));
+        let mut buffer = BytesMut::with_capacity(self.layer.size_bytes());
         let mut joined = |parts: &[&[u8]]| {
             parts.iter().for_each(|part| buffer.extend_from_slice(part));
             buffer.split().freeze()
         };
-        for (key, value) in self.layer.all() {
+        for (key, value) in self.all() {
             batch.push((joined(&[&self.below.prefix, key]), value.map(|value| joined(&[value]))));
         }
     }
 
     /// Tells the cache that the store has them.
     pub fn written(&self) {
-        self.below.note_written(&self.layer);
+        self.below.note_written(&Vec::from_iter(self.all()));
+    }
+
+    fn all(&self) -> impl Iterator<Item = Change<'_>> {
+        self.layer.changes(self.in_order.get_or_init(|| self.layer.all()))
     }
 }
 
@@ -51,7 +60,12 @@ impl Overlay {
     /// may write to them while this is in use.
     pub fn new(below: Arc<dyn Source>, cache: Arc<Cache>, prefix: Bytes) -> Overlay {
         let below = Arc::new(Stored::new(below, cache, prefix));
-        Overlay { below, dirty: Layer::default(), flushing: Arc::default() }
+        Overlay {
+            below,
+            dirty: Layer::default(),
+            flushing: Arc::default(),
+            cells: Cells::default(),
+        }
     }
 
     /// About how much memory the writes since the last flush began take. Only a flush lowers it.
@@ -62,8 +76,13 @@ impl Overlay {
     /// Hands over the writes so far. Call [`Overlay::end_flush`] after [`Changes::written`].
     pub fn begin_flush(&mut self) -> Changes {
         assert!(self.flushing.is_empty(), "one flush at a time");
-        self.flushing = Arc::new(std::mem::take(&mut self.dirty));
-        Changes { below: self.below.clone(), layer: self.flushing.clone() }
+        let next = self.dirty.successor();
+        self.flushing = Arc::new(std::mem::replace(&mut self.dirty, next));
+        Changes {
+            below: self.below.clone(),
+            layer: self.flushing.clone(),
+            in_order: OnceLock::new(),
+        }
     }
 
     /// Forgets the writes that were handed over.
@@ -74,7 +93,12 @@ impl Overlay {
     /// A copy that later writes do not reach, given the store as it is at this moment.
     pub fn freeze(&self, frozen: Arc<dyn Source>) -> Overlay {
         let (dirty, flushing) = (self.dirty.clone(), self.flushing.clone());
-        Overlay { below: Arc::new(self.below.within(frozen)), dirty, flushing }
+        Overlay {
+            below: Arc::new(self.below.within(frozen)),
+            dirty,
+            flushing,
+            cells: Cells::default(),
+        }
     }
 
     /// Every key from `from` on.
@@ -96,21 +120,34 @@ impl Overlay {
     }
 
     /// The value at `key`, or what must be fetched to know it.
-    pub(crate) fn in_memory(&self, key: &[u8]) -> Result<Option<Bytes>, Wanted> {
+    pub(crate) fn in_memory(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, Wanted> {
+        let &[cell] = key else { return self.in_layers_or_cache(key) };
+        if let Some(known) = self.cells.get(cell) {
+            return Ok(known);
+        }
+        self.in_layers_or_cache(key).inspect(|value| self.cells.keep(cell, value.as_deref()))
+    }
+
+    fn in_layers_or_cache(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, Wanted> {
         match self.dirty.get(key).or_else(|| self.flushing.get(key)) {
-            Some(value) => Ok(value.map(Bytes::copy_from_slice)),
+            Some(value) => Ok(value.map(ValueRef::from)),
             None => self.below.cached(key),
         }
     }
 }
 
 impl State for Overlay {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
-        self.in_memory(key).or_else(|wanted| self.below.load_value(key, &wanted))
+    fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
+        self.in_memory(key)
+            .or_else(|wanted| Ok(self.below.load_value(key, &wanted)?.map(Into::into)))
     }
 
-    fn get_alone(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
-        self.in_memory(key).or_else(|_| self.below.load_row(key))
+    fn get_alone(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
+        self.in_memory(key).or_else(|_| Ok(self.below.load_row(key)?.map(Into::into)))
+    }
+
+    fn get_in_memory(&self, key: &[u8]) -> Option<Option<ValueRef<'_>>> {
+        self.in_memory(key).ok()
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
@@ -118,6 +155,9 @@ impl State for Overlay {
     }
 
     fn write(&mut self, key: &[u8], write: Write) {
+        if let &[cell] = key {
+            self.cells.forget(cell);
+        }
         self.dirty.write(key, write);
     }
 

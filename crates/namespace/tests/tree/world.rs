@@ -5,8 +5,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tidewater_kv::{KvError, MemoryState, Scan, State, Write};
+use tidewater_kv::{KvError, MemoryState, Scan, State, ValueRef, Write};
 use tidewater_namespace::coordinator::{self, Driver, Reply, Txn};
 use tidewater_namespace::shard::{self, Polled, Query, Reading};
 use tidewater_namespace::{Coordinator, Shard};
@@ -44,9 +43,13 @@ pub struct CountingState {
 }
 
 impl State for CountingState {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+    fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
         self.read.update(|read| read + 1);
         self.rows.get(key)
+    }
+
+    fn get_in_memory(&self, _: &[u8]) -> Option<Option<ValueRef<'_>>> {
+        None
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
