@@ -22,24 +22,26 @@ use tidewater_protocol::block::{BlockId, BlockServiceError, CrossChecksum};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{SpanDigest, codec};
 
-use crate::fingerprint::{FINGERPRINT_BYTES, fingerprints};
-use crate::hash_tree::{self, HashTree, root};
-use crate::{Block, code};
+use crate::fingerprint::{FINGERPRINT_BYTES, Fingerprinter};
+use crate::hash_tree::{self, root};
+use crate::scan::Scan;
+use crate::{Block, Pages, code};
 
 /// How many hashes of blocks a cross-checksum has. Copies have one between them.
 pub(crate) fn hash_count(geometry: Geometry) -> usize {
     if geometry == Geometry::Copies { 1 } else { geometry.width() }
 }
 
-/// The cross-checksum of all the blocks of a span, and the tree under each of its hashes.
-pub(crate) fn compute(geometry: Geometry, blocks: &[Bytes]) -> (CrossChecksum, Vec<HashTree>) {
-    let trees: Vec<_> = blocks[..hash_count(geometry)].iter().map(|it| HashTree::of(it)).collect();
-    let hashes: Vec<_> = trees.iter().map(|tree| root(&tree.groups)).collect();
-    let fingerprints = match geometry {
-        Geometry::Copies => Vec::new(),
-        _ => fingerprints(hashes.as_flattened(), &blocks[..geometry.data()]),
-    };
-    (CrossChecksum { hashes, fingerprints }, trees)
+/// The cross-checksum of all the blocks of a span, given the scan of each that has a hash.
+pub(crate) fn compute(geometry: Geometry, blocks: &[Bytes], scans: &[Scan]) -> CrossChecksum {
+    assert_eq!(scans.len(), hash_count(geometry));
+    let hashes: Vec<_> = scans.iter().map(|scan| root(&scan.groups())).collect();
+    let mut fingerprints = Vec::new();
+    if geometry != Geometry::Copies {
+        let function = Fingerprinter::new(hashes.as_flattened(), blocks[0].len());
+        fingerprints.extend(blocks[..geometry.data()].iter().map(|it| function.of(it, |_| {})));
+    }
+    CrossChecksum { hashes, fingerprints }
 }
 
 /// The hashes of the blocks, and then one of all the fingerprints, which readers have no use for.
@@ -53,31 +55,34 @@ pub fn digest(cross_checksum: &CrossChecksum) -> SpanDigest {
     SpanDigest(hash_tree::hash(&summary(cross_checksum)))
 }
 
-/// Accepts `data` only if it is the one text that the id of `block` allows, and returns it as it is to be stored.
+/// Accepts `data` only if it matches the CRCs in `sums`, and is the one text that the id of `block` allows. Returns it as
+/// it is to be stored. All that takes one pass over the bytes.
 pub fn verify(
     block: BlockId,
-    data: &Bytes,
+    sums: Bytes,
+    data: Bytes,
     claimed: &CrossChecksum,
 ) -> Result<Block, BlockServiceError> {
     let (geometry, index) = (block.span.geometry, usize::from(block.index));
-    let (hashes, tree) = (&claimed.hashes, HashTree::of(data));
-    let is_on_the_code = || {
-        let own = fingerprints(hashes.as_flattened(), std::slice::from_ref(data));
-        coded(geometry, &claimed.fingerprints).is_some_and(|all| all[index] == own[0])
+    let sent = Pages::unchecked(block, block.span.pages(), sums, data)?;
+    let (hashes, summary, data) = (&claimed.hashes, summary(claimed), sent.data());
+    if hash_tree::hash(&summary) != block.span.digest.0 || hashes.len() != hash_count(geometry) {
+        return Err(BlockServiceError::Damaged);
+    }
+    let (scan, is_on_the_code) = if geometry == Geometry::Copies {
+        (Scan::of(data), claimed.fingerprints.is_empty())
+    } else {
+        let mut scan = Scan::expecting(data.len());
+        let own = Fingerprinter::new(hashes.as_flattened(), data.len()).of(data, |it| scan.add(it));
+        (scan, coded(geometry, &claimed.fingerprints).is_some_and(|all| all[index] == own))
     };
-    let is_sound = block.is_valid()
-        && data.len() == block.span.block_bytes()
-        && digest(claimed) == block.span.digest
-        && hashes.len() == hash_count(geometry)
-        && hashes[index % hashes.len()] == root(&tree.groups)
-        && match geometry {
-            Geometry::Copies => claimed.fingerprints.is_empty(),
-            _ => is_on_the_code(),
-        };
+    let is_sound = is_on_the_code
+        && sent.have_crcs(scan.crcs.iter().copied())
+        && hashes[index % hashes.len()] == root(&scan.groups());
     if !is_sound {
         return Err(BlockServiceError::Damaged);
     }
-    Ok(Block::with_proof(block, data.clone(), &tree, &summary(claimed)))
+    Ok(Block::with_proof(block, data.clone(), &scan, &summary))
 }
 
 /// The fingerprints of all blocks, from those of the data blocks, if they are well formed.
@@ -101,9 +106,11 @@ proptest::proptest! {
         let text = [(0..len).map(|at| (at * at / 7) as u8).collect()];
         let span = crate::CodedSpan::new(VolumeId(0), geometry, FileId([1; 16]), 0, &text).unwrap();
         let refused = |blocks: &[Bytes]| -> Vec<usize> {
-            let (claimed, _) = compute(geometry, blocks);
+            let claimed = compute(geometry, blocks, &Vec::from_iter(blocks.iter().map(|it| Scan::of(it))));
             let id = SpanId { digest: digest(&claimed), ..span.id() };
-            (0..blocks.len()).filter(|&it| verify(id.block(it), &blocks[it], &claimed).is_err()).collect()
+            let sealed = (0..blocks.len()).map(|it| Block::seal(id.block(it), blocks[it].clone()));
+            let refused = sealed.filter(|it| verify(it.id(), it.sums().clone(), it.data().clone(), &claimed).is_err());
+            refused.map(|it| it.id().index.into()).collect()
         };
         let mut blocks: Vec<_> = span.blocks().iter().map(|block| block.data().clone()).collect();
         assert_eq!(refused(&blocks), []);

@@ -316,7 +316,7 @@ impl Disk {
     /// Checks a whole block, as the device has it, against its span's digest. Returns whether the record of where it is had to be mended.
     pub fn scrub(&self, id: BlockId) -> Result<bool, BlockServiceError> {
         let (sums, data) = self.read_waiting(id, id.span.pages(), Wait::Always)?;
-        let block = Block::check(id, sums, data)?.authenticate()?;
+        let block = Block::check_authentic(id, sums, data)?;
         let _turn = self.lock([id]);
         self.attempt(|| self.store.keep_listed(&block))
     }

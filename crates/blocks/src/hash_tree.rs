@@ -3,28 +3,12 @@
 //! It has three levels: pages, groups of pages, and the root, which is the block's hash in the
 //! [cross-checksum](crate::cross_checksum). Its shape follows from the block's length, which the reader knows.
 
-use crate::page_hashes::page_hashes;
-
 /// How many pages a group has. A short read fetches the hashes of its group's pages, and those of all
 /// groups. A guess, by which those are under 2 KiB for a block of 4 MiB.
 pub(crate) const GROUP_PAGES: usize = 64;
 
 /// The hash of a page or of a group. It is as long as a span's digest.
 pub(crate) type Hash = [u8; 16];
-
-/// The levels below the root.
-#[derive(Debug, Clone)]
-pub(crate) struct HashTree {
-    pub pages: Vec<Hash>,
-    pub groups: Vec<Hash>,
-}
-
-impl HashTree {
-    pub fn of(block: &[u8]) -> HashTree {
-        let pages: Vec<_> = page_hashes(block).collect();
-        HashTree { groups: groups(&pages).collect(), pages }
-    }
-}
 
 pub(crate) fn hash(bytes: &[u8]) -> Hash {
     *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer")

@@ -16,6 +16,8 @@ mod fingerprint;
 #[cfg(test)]
 mod formats;
 mod generation;
+#[cfg(target_arch = "x86_64")]
+mod gfni;
 mod hash_tree;
 mod identity;
 mod layout;
@@ -23,6 +25,7 @@ pub mod name;
 mod packs;
 mod page_hashes;
 mod pages;
+mod scan;
 pub mod scrub_times;
 pub mod segment;
 mod space;

@@ -9,8 +9,6 @@ use tidewater_protocol::block::PAGE_BYTES;
 
 use crate::hash_tree::{Hash, hash};
 
-const LANES: usize = 16;
-
 // From BLAKE3's specification.
 const IV: [u32; 8] = [
     0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19,
@@ -22,30 +20,30 @@ const ROOT: u8 = 8;
 
 const _: () = assert!(PAGE_BYTES == 4 * CHUNK_LEN);
 
-/// One node of each page's tree.
-type Nodes = [[u8; OUT_LEN]; LANES];
-
 /// The [`hash`] of each page of `bytes`. The last may be short.
 pub(crate) fn page_hashes(bytes: &[u8]) -> impl Iterator<Item = Hash> {
-    let (batches, rest) = bytes.as_chunks();
-    batches.iter().flat_map(of_batch).chain(rest.chunks(PAGE_BYTES).map(hash))
+    let (sixteens, rest) = bytes.as_chunks::<{ 16 * PAGE_BYTES }>();
+    let (eights, rest) = rest.as_chunks::<{ 8 * PAGE_BYTES }>();
+    (sixteens.iter().flat_map(|pages| of_batch::<16>(pages)))
+        .chain(eights.iter().flat_map(|pages| of_batch::<8>(pages)))
+        .chain(rest.chunks(PAGE_BYTES).map(hash))
 }
 
-fn of_batch(pages: &[u8; LANES * PAGE_BYTES]) -> [Hash; LANES] {
+fn of_batch<const LANES: usize>(pages: &[u8]) -> [Hash; LANES] {
     let (platform, chunks, same) = (Platform::detect(), pages.as_chunks().0, IncrementCounter::No);
     let [a, b, c, d] = std::array::from_fn(|number| {
         let inputs: [&[u8; CHUNK_LEN]; LANES] =
             std::array::from_fn(|page| &chunks[4 * page + number]);
-        let mut nodes = Nodes::default();
+        let mut nodes = [[0; OUT_LEN]; LANES];
         let (counter, out) = (number as u64, nodes.as_flattened_mut());
         platform.hash_many(&inputs, &IV, counter, same, 0, CHUNK_START, CHUNK_END, out);
         nodes
     });
-    let parents = |left: Nodes, right: Nodes, flags| {
+    let parents = |left: [[u8; OUT_LEN]; LANES], right: [_; LANES], flags| {
         let pairs: [_; LANES] = std::array::from_fn(|page| [left[page], right[page]]);
         let blocks = pairs.as_flattened().as_flattened().as_chunks().0;
         let inputs: [&[u8; BLOCK_LEN]; LANES] = std::array::from_fn(|page| &blocks[page]);
-        let mut nodes = Nodes::default();
+        let mut nodes = [[0; OUT_LEN]; LANES];
         platform.hash_many(&inputs, &IV, 0, same, flags, 0, 0, nodes.as_flattened_mut());
         nodes
     };

@@ -15,9 +15,10 @@ use tidewater_protocol::Span;
 use tidewater_protocol::block::{BlockId, BlockServiceError, PAGE_BYTES};
 
 use crate::cross_checksum::hash_count;
-use crate::hash_tree::{self, GROUP_PAGES, Hash, HashTree};
+use crate::hash_tree::{self, GROUP_PAGES, Hash};
 use crate::name;
 use crate::page_hashes::page_hashes;
+use crate::scan::{Scan, crc32c_by_pages};
 
 /// The length of one page's checksum.
 const SUM_BYTES: usize = 4;
@@ -32,15 +33,20 @@ pub fn crc32c(bytes: &[u8]) -> u32 {
 
 /// The CRC32C of some bytes followed by a span, from the CRC32C of each.
 pub fn crc32c_extend(head: u32, tail: Span) -> u32 {
+    crc32c_shift(head, tail.len) ^ tail.crc
+}
+
+/// What bytes with the CRC32C `head` add to that of all, when `len` more follow them.
+pub(crate) fn crc32c_shift(mut head: u32, mut len: u32) -> u32 {
     // Each byte that follows multiplies the head by x^8. The library's way is too slow for a server to check a long layout.
-    let (mut head, mut power, mut len) = (head, 1 << (31 - 8), tail.len);
+    let mut power = 1 << (31 - 8);
     while head != 0 && len != 0 {
         if len & 1 == 1 {
             head = product(head, power);
         }
         (power, len) = (product(power, power), len >> 1);
     }
-    head ^ tail.crc
+    head
 }
 
 /// Multiplies two polynomials modulo that of CRC32C. The highest bit of each stands for x^0.
@@ -54,18 +60,15 @@ fn product(left: u32, mut right: u32) -> u32 {
     sum
 }
 
-/// The checksums of the pages in `data`. Each covers the page's hash too, so that damage to that is noticed without hashing.
-fn sums_of(
+/// What each page's CRC is xored with to give its checksum. That covers the page's hash too, so that damage to the hash is
+/// noticed without hashing.
+fn masks(
     block: BlockId,
     first_page: u32,
-    data: &[u8],
     hashes: impl Iterator<Item = Hash>,
-) -> impl Iterator<Item = [u8; SUM_BYTES]> {
+) -> impl Iterator<Item = u32> {
     let binding = binding(block);
-    let pages = data.chunks(PAGE_BYTES).zip(hashes).zip(first_page..);
-    pages.map(move |((page, hash), number)| {
-        (crc32c(page) ^ crc32c(&hash) ^ binding.wrapping_add(number)).to_le_bytes()
-    })
+    hashes.zip(first_page..).map(move |(hash, number)| crc32c(&hash) ^ binding.wrapping_add(number))
 }
 
 fn binding(block: BlockId) -> u32 {
@@ -146,34 +149,74 @@ impl Pages {
         sums: Bytes,
         data: Bytes,
     ) -> Result<Pages, BlockServiceError> {
+        let pages = Pages::unchecked(id, range, sums, data)?;
+        let is_sound = pages.have_crcs(pages.data.chunks(PAGE_BYTES).map(crc32c));
+        if is_sound { Ok(pages) } else { Err(BlockServiceError::Damaged) }
+    }
+
+    /// Does what [`Pages::check`] and then [`Pages::authenticate`] do, in one pass over the bytes.
+    pub fn check_authentic(
+        id: BlockId,
+        range: Range<u32>,
+        sums: Bytes,
+        data: Bytes,
+    ) -> Result<Pages, BlockServiceError> {
+        let pages = Pages::unchecked(id, range, sums, data)?;
+        let Scan { crcs, hashes } = Scan::of(&pages.data);
+        let is_sound = pages.have_crcs(crcs.into_iter()) && pages.have_hashes(hashes.into_iter());
+        if is_sound { Ok(pages) } else { Err(BlockServiceError::Damaged) }
+    }
+
+    /// Checks only the lengths. The result must not leave this crate.
+    pub(crate) fn unchecked(
+        id: BlockId,
+        range: Range<u32>,
+        sums: Bytes,
+        data: Bytes,
+    ) -> Result<Pages, BlockServiceError> {
         let extent = Extent::of(id, &range)?;
         if data.len() != extent.data.len() || sums.len() != extent.rows.len() + footer_bytes(id) {
             return Err(BlockServiceError::Damaged);
         }
-        let pages = Pages { id, range, sums, data };
-        if pages.match_checksums() { Ok(pages) } else { Err(BlockServiceError::Damaged) }
+        Ok(Pages { id, range, sums, data })
     }
 
     /// Accepts them only if they are what the span's writer wrote, by the digest in the span's id.
     pub fn authenticate(self) -> Result<Pages, BlockServiceError> {
+        let is_authentic = self.have_hashes(page_hashes(&self.data));
+        if is_authentic { Ok(self) } else { Err(BlockServiceError::Damaged) }
+    }
+
+    /// Whether their sums lead from the `computed` hashes of their bytes to the span's digest.
+    fn have_hashes(&self, computed: impl Iterator<Item = Hash>) -> bool {
         let (rows, footer, _) = self.split_sums();
         let (groups, summary) = footer.split_at(group_count(self.id) * size_of::<Hash>());
         let (groups, roots) = (groups.as_chunks().0, summary.as_chunks::<{ blake3::OUT_LEN }>().0);
         let index = usize::from(self.id.index) % hash_count(self.id.span.geometry);
         let (hashes, first): (Vec<_>, _) =
             (rows.iter().map(hash_in).collect(), self.range.start as usize);
-        let is_authentic = hash_tree::hash(summary) == self.id.span.digest.0
+        hash_tree::hash(summary) == self.id.span.digest.0
             && hash_tree::root(groups) == roots[index]
             && hash_tree::groups(&hashes).zip(&groups[first / GROUP_PAGES..]).all(|(a, b)| a == *b)
-            && page_hashes(&self.data).eq(self.own_rows().map(hash_in));
-        if is_authentic { Ok(self) } else { Err(BlockServiceError::Damaged) }
+            && computed.eq(self.own_rows().map(hash_in))
     }
 
-    fn match_checksums(&self) -> bool {
+    /// Whether their sums are whole, and name the `computed` CRCs of their bytes.
+    pub(crate) fn have_crcs(&self, computed: impl Iterator<Item = u32>) -> bool {
         let (_, footer, crc) = self.split_sums();
-        let sums = sums_of(self.id, self.range.start, &self.data, self.own_rows().map(hash_in));
-        crc == crc32c(footer).to_le_bytes()
-            && self.own_rows().zip(sums).all(|(row, sum)| row.starts_with(&sum))
+        crc == crc32c(footer).to_le_bytes() && computed.eq(self.crcs())
+    }
+
+    /// The CRC of each page, as the sums have it.
+    fn crcs(&self) -> impl Iterator<Item = u32> {
+        let masks = masks(self.id, self.range.start, self.own_rows().map(hash_in));
+        let sum_in = |row: &[u8; ROW_BYTES]| u32::from_le_bytes(row.as_chunks().0[0]);
+        self.own_rows().zip(masks).map(move |(row, mask)| sum_in(row) ^ mask)
+    }
+
+    /// The CRC32C of bytes with the CRC32C `head`, followed by the first `len` of these. It reads less than a page.
+    pub fn crc32c_after(&self, head: u32, len: usize) -> u32 {
+        crc32c_by_pages(head, &self.data[..len], self.crcs())
     }
 
     /// The rows, the footer without its CRC, and that.
@@ -223,20 +266,24 @@ pub struct Block(Pages);
 impl Block {
     /// Gives any bytes the checksums of block `id`, as a forger would. No reader accepts them.
     pub fn seal(id: BlockId, data: Bytes) -> Block {
-        let tree = HashTree::of(&data);
-        Block::with_proof(id, data, &tree, &vec![0; summary_bytes(id)])
+        let scan = Scan::of(&data);
+        Block::with_proof(id, data, &scan, &vec![0; summary_bytes(id)])
     }
 
-    /// Computes the sums of a block that has this `tree`, in a span whose cross-checksum has this `summary`.
-    pub(crate) fn with_proof(id: BlockId, data: Bytes, tree: &HashTree, summary: &[u8]) -> Block {
+    /// Computes the sums of a block that has this `scan`, in a span whose cross-checksum has this `summary`.
+    pub(crate) fn with_proof(id: BlockId, data: Bytes, scan: &Scan, summary: &[u8]) -> Block {
         assert!(id.is_valid() && data.len() == id.span.block_bytes());
         let sums_bytes = id.span.pages().len() * ROW_BYTES + footer_bytes(id);
         let mut sums = Vec::with_capacity(sums_bytes);
-        for (sum, hash) in sums_of(id, 0, &data, tree.pages.iter().copied()).zip(&tree.pages) {
-            sums.extend(sum.iter().chain(hash));
+        let masks = masks(id, 0, scan.hashes.iter().copied());
+        for ((crc, mask), hash) in scan.crcs.iter().zip(masks).zip(&scan.hashes) {
+            sums.extend_from_slice(&(crc ^ mask).to_le_bytes());
+            sums.extend_from_slice(hash);
         }
-        let footer = [tree.groups.as_flattened(), summary].concat();
-        sums.extend(footer.iter().chain(&crc32c(&footer).to_le_bytes()));
+        let footer = sums.len();
+        sums.extend_from_slice(scan.groups().as_flattened());
+        sums.extend_from_slice(summary);
+        sums.extend(crc32c(&sums[footer..]).to_le_bytes());
         assert_eq!(sums.len(), sums_bytes);
         let sums = sums.into();
         Block(Pages { id, range: id.span.pages(), sums, data })
@@ -245,6 +292,15 @@ impl Block {
     /// Accepts `data` if it is exactly that block, by its `sums`.
     pub fn check(id: BlockId, sums: Bytes, data: Bytes) -> Result<Block, BlockServiceError> {
         Pages::check(id, id.span.pages(), sums, data).map(Block)
+    }
+
+    /// Like [`Pages::check_authentic`].
+    pub fn check_authentic(
+        id: BlockId,
+        sums: Bytes,
+        data: Bytes,
+    ) -> Result<Block, BlockServiceError> {
+        Pages::check_authentic(id, id.span.pages(), sums, data).map(Block)
     }
 
     /// Like [`Pages::authenticate`].

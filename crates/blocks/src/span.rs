@@ -11,6 +11,7 @@ use tidewater_protocol::block::{BlockServiceError, CrossChecksum, PAGE_BYTES, Sp
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{FileId, SpanDigest, VolumeId};
 
+use crate::scan::{Scan, TILE_BYTES, crc32c_by_pages};
 use crate::{Block, code, cross_checksum};
 
 /// Every block of one span.
@@ -31,10 +32,11 @@ impl CodedSpan {
         number: u32,
         stretches: &[Bytes],
     ) -> Result<CodedSpan, BlockServiceError> {
-        let (len, crc) = measure(stretches).ok_or(BlockServiceError::Invalid)?;
+        let len = stretches.iter().map(Bytes::len).sum::<usize>();
+        let len = len.try_into().map_err(|_| BlockServiceError::Invalid)?;
         let digest = SpanDigest::default();
-        let id = SpanId { volume, file, number, geometry, len, crc, digest };
-        Ok(CodedSpan::seal(id, encode(id, stretches)?, true))
+        let id = SpanId { volume, file, number, geometry, len, crc: 0, digest };
+        Ok(CodedSpan::code(id, cut(id, stretches)?, true))
     }
 
     /// Codes span `id` again from its bytes, in any stretches, if they match its CRC.
@@ -42,7 +44,7 @@ impl CodedSpan {
         if !CodedSpan::matches(id, stretches) {
             return Err(BlockServiceError::Damaged);
         }
-        Ok(CodedSpan::seal(id, encode(id, stretches)?, false))
+        Ok(CodedSpan::code(id, cut(id, stretches)?, false))
     }
 
     /// Like [`CodedSpan::again`], from its data blocks. Padding that is not zeros is damage: coded
@@ -67,7 +69,7 @@ impl CodedSpan {
         if !id.is_valid() || data.len() != id.geometry.data() || !data.iter().all(is_block) {
             return Err(BlockServiceError::Invalid);
         }
-        let span = CodedSpan::seal(id, [data, &code::parity(id.geometry, data)].concat(), false);
+        let span = CodedSpan::code(id, data.to_vec(), false);
         if span.matches_digest() { Ok(span) } else { Err(BlockServiceError::Damaged) }
     }
 
@@ -76,15 +78,19 @@ impl CodedSpan {
         measure(stretches) == Some((id.len, id.crc))
     }
 
-    /// A span that `is_new` gets its digest here.
-    fn seal(mut id: SpanId, blocks: Vec<Bytes>, is_new: bool) -> CodedSpan {
-        let (cross_checksum, trees) = cross_checksum::compute(id.geometry, &blocks);
+    /// Makes all blocks from the data blocks. A span that `is_new` gets its CRC and its digest here.
+    fn code(mut id: SpanId, mut blocks: Vec<Bytes>, is_new: bool) -> CodedSpan {
+        let scans = add_parity(id.geometry, &mut blocks);
+        let cross_checksum = cross_checksum::compute(id.geometry, &blocks, &scans);
+        let summary = cross_checksum::summary(&cross_checksum);
         if is_new {
+            id.crc = pieces(id, 0..id.len as usize).fold(0, |head, Piece { index, bytes }| {
+                crc32c_by_pages(head, &blocks[index][bytes], scans[index].crcs.iter().copied())
+            });
             id.digest = cross_checksum::digest(&cross_checksum);
         }
-        let summary = cross_checksum::summary(&cross_checksum);
-        let seal = |(index, (data, tree))| Block::with_proof(id.block(index), data, tree, &summary);
-        let blocks = blocks.into_iter().zip(trees.iter().cycle()).enumerate().map(seal).collect();
+        let seal = |(index, (data, scan))| Block::with_proof(id.block(index), data, scan, &summary);
+        let blocks = blocks.into_iter().zip(scans.iter().cycle()).enumerate().map(seal).collect();
         CodedSpan { id, blocks, cross_checksum, is_new }
     }
 
@@ -109,16 +115,36 @@ impl CodedSpan {
     }
 }
 
-/// The bytes of every block of span `id`.
-fn encode(id: SpanId, stretches: &[Bytes]) -> Result<Vec<Bytes>, BlockServiceError> {
+/// The data blocks of span `id`.
+fn cut(id: SpanId, stretches: &[Bytes]) -> Result<Vec<Bytes>, BlockServiceError> {
     if !id.is_valid() {
         return Err(BlockServiceError::Invalid);
     }
     let mut rest = stretches.iter().cloned().collect();
-    let mut blocks: Vec<_> =
-        (0..id.geometry.data()).map(|_| take_padded(&mut rest, id.block_bytes())).collect();
-    blocks.extend(code::parity(id.geometry, &blocks));
-    Ok(blocks)
+    Ok((0..id.geometry.data()).map(|_| take_padded(&mut rest, id.block_bytes())).collect())
+}
+
+/// Adds the other blocks to the data blocks, and returns the scan of each that has a hash of its own. It is one pass.
+fn add_parity(geometry: Geometry, blocks: &mut Vec<Bytes>) -> Vec<Scan> {
+    if geometry == Geometry::Copies {
+        blocks.extend(code::parity(geometry, blocks));
+        return vec![Scan::of(&blocks[0])];
+    }
+    let len = blocks[0].len();
+    let mut scans = Vec::from_iter((0..geometry.width()).map(|_| Scan::expecting(len)));
+    let (of_data, of_parity) = scans.split_at_mut(geometry.data());
+    let parity = code::produce(geometry.parity(), len, |parity| {
+        for start in (0..len).step_by(TILE_BYTES) {
+            let tile = start..len.min(start + TILE_BYTES);
+            let data = Vec::from_iter(blocks.iter().map(|it| &it[tile.clone()]));
+            let mut parity = Vec::from_iter(parity.iter_mut().map(|it| &mut it[tile.clone()]));
+            code::encoder(geometry).multiply(&data, &mut parity);
+            of_data.iter_mut().zip(data).for_each(|(scan, tile)| scan.add(tile));
+            of_parity.iter_mut().zip(parity).for_each(|(scan, tile)| scan.add(tile));
+        }
+    });
+    blocks.extend(parity);
+    scans
 }
 
 /// The length and the CRC32C of stretches laid end to end.

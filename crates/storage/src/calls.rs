@@ -121,12 +121,9 @@ impl Storage {
         }
         let urgency = if proof.is_some() { Urgency::Write } else { Urgency::Background };
         let data = context.payload;
-        let check = move || {
-            let checked = Block::check(block, sums, data)?;
-            match proof {
-                Some(proof) => cross_checksum::verify(block, checked.data(), &proof.cross_checksum),
-                None => Ok(checked),
-            }
+        let check = move || match proof {
+            Some(proof) => cross_checksum::verify(block, sums, data, &proof.cross_checksum),
+            None => Block::check(block, sums, data),
         };
         let drive = match self.drive(disk, urgency) {
             Ok(drive) => drive,

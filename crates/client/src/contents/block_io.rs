@@ -321,9 +321,7 @@ impl BlockIo {
         (sums, data): (Bytes, Bytes),
     ) -> Result<Pages, BlockError> {
         let bytes = data.len();
-        Ok(self
-            .compute(bytes, move || Pages::check(block, pages, sums, data)?.authenticate())
-            .await?)
+        Ok(self.compute(bytes, move || Pages::check_authentic(block, pages, sums, data)).await?)
     }
 
     /// Asks any one of the first `count` lenders of a block that is crowded on `holder`.

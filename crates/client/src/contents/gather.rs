@@ -154,6 +154,17 @@ impl ReadPlan {
         })
     }
 
+    /// The CRC32C of a whole span's wanted bytes, from the checksums that their pages have matched. Nothing if some have
+    /// to be rebuilt.
+    pub fn crc32c(&self) -> Option<u32> {
+        self.direct().zip(&self.wanted).try_fold(0, |head, (ask, piece)| match &ask.state {
+            State::Got(pages) if piece.bytes.start == 0 => {
+                Some(pages.crc32c_after(head, piece.bytes.end))
+            }
+            _ => None,
+        })
+    }
+
     /// The pages that cover every wanted piece but those whose own read is in such a state.
     fn pages_unless(&self, is_in: fn(&State) -> bool) -> Option<Range<u32>> {
         let troubled = self.direct().filter(|ask| !is_in(&ask.state));

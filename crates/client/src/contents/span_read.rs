@@ -60,7 +60,10 @@ impl BlockIo {
                 self.report_damage(map, disks[*index], span.block(*index));
             }
         }
-        let assembly = assembly.ok_or(Unreadable { errors })?;
+        let (assembly, has_span_crc) = assembly.ok_or(Unreadable { errors })?;
+        if has_span_crc {
+            return Ok(assembly());
+        }
         self.assemble(span, range, assembly).await.ok_or_else(Unreadable::default)
     }
 
@@ -77,7 +80,7 @@ impl BlockIo {
         self.compute(range.len(), work).await
     }
 
-    /// Returns the work that makes the wanted bytes, once enough has arrived.
+    /// Returns the work that makes the wanted bytes, once enough has arrived, and whether those are known to match the span's CRC.
     async fn gather(
         &self,
         map: &ClusterMap,
@@ -85,7 +88,7 @@ impl BlockIo {
         span: SpanId,
         range: Range<usize>,
         errors: &mut Vec<(usize, BlockError)>,
-    ) -> Option<impl FnOnce() -> Vec<Bytes> + use<>> {
+    ) -> Option<(impl FnOnce() -> Vec<Bytes> + use<>, bool)> {
         // Readers of spinning disks agree on one copy, or three nodes would each seek to it and keep it in memory.
         let agreed = span.file.random().wrapping_add(span.number.into());
         let mut choice = if map.care.spinning_disks { agreed } else { self.env.random() };
@@ -98,6 +101,7 @@ impl BlockIo {
         {
             choice = own as u64;
         }
+        let is_whole = range.start == 0 && range.end >= span.len as usize;
         let mut gather = ReadPlan::new(span, range, &self.latencies.slowness(disks), choice);
         let (mut sent, mut answers) = (Vec::new(), FuturesUnordered::new());
         while !gather.is_hopeless() {
@@ -138,7 +142,7 @@ impl BlockIo {
             }
             let look = self.mark_late(&mut gather, &sent);
             if let Some(assembly) = gather.assembly() {
-                return Some(assembly);
+                return Some((assembly, is_whole && gather.crc32c() == Some(span.crc)));
             }
             gather.ask_more();
             if errors.iter().any(|(_, error)| *error == BlockServiceError::Missing.into())
