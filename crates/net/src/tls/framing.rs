@@ -7,7 +7,9 @@
 //! ```
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -16,6 +18,7 @@ use tidewater_buffers::BufferPool;
 use tidewater_protocol::{PrimaryEpoch, Role};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::link::PING_INTERVAL;
@@ -129,7 +132,7 @@ impl<W: AsyncWrite + Unpin + Send> FrameSender for Sender<W> {
                 }
             }
             self.write(&buffer[..]).await?;
-            timeout(SLOW_READER_LIMIT, self.0.flush()).await?
+            within(SLOW_READER_LIMIT, self.0.flush()).await?
         })
     }
 }
@@ -138,7 +141,7 @@ impl<W: AsyncWrite + Unpin> Sender<W> {
     async fn write(&mut self, mut bytes: impl Buf) -> io::Result<()> {
         while bytes.has_remaining() {
             let mut stretch = (&mut bytes).take(SLOW_READER_BYTES);
-            timeout(SLOW_READER_LIMIT, self.0.write_all_buf(&mut stretch)).await??;
+            within(SLOW_READER_LIMIT, self.0.write_all_buf(&mut stretch)).await??;
         }
         Ok(())
     }
@@ -187,7 +190,7 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
             let mut read = tokio::io::ReadBuf::uninit(&mut space);
             std::task::ready!(std::pin::Pin::new(&mut self.reader).poll_read(context, &mut read))?;
             self.buffer.put_slice(read.filled());
-            std::task::Poll::Ready(check_open(read.filled().len()))
+            Poll::Ready(check_open(read.filled().len()))
         })
         .await
     }
@@ -254,12 +257,21 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
             let mut space = (&mut *body).limit(missing);
             let read = self.reader.read_buf(&mut space);
             let holds_room = !self.rooms.is_empty();
-            check_open(if holds_room { timeout(STALL_LIMIT, read).await? } else { read.await }?)?;
+            check_open(if holds_room { within(STALL_LIMIT, read).await? } else { read.await }?)?;
             if body.len() >= enough_bytes && Instant::now() >= until {
                 break;
             }
         }
         Ok(())
+    }
+}
+
+/// Like [`timeout`], but work that need not wait costs no timer.
+async fn within<F: Future>(limit: Duration, work: F) -> Result<F::Output, Elapsed> {
+    let mut work = pin!(work);
+    match std::future::poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await {
+        Poll::Ready(done) => Ok(done),
+        Poll::Pending => Box::pin(timeout(limit, work)).await,
     }
 }
 

@@ -13,10 +13,11 @@ use tidewater_protocol::{ClusterId, Role, Serial};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::authority::{NODE_NAME, holder_of};
 use super::expiries::{Expiries, expiry};
+use super::handshake;
+use super::records::Records;
 use super::socket::Socket;
 use crate::revocations::Revocable;
 use crate::{ClusterFile, ConfigError, Origin, Revocations};
@@ -35,10 +36,7 @@ const REVOKED: u8 = b'!';
 /// A certificate is good throughout the second in which it expires.
 const EXPIRY_SLACK: Duration = Duration::from_secs(1);
 
-/// How much is encrypted before it is written to the socket.
-const WRITE_BYTES: usize = 256 << 10;
-
-pub type Stream = Revocable<TlsStream<Socket>>;
+pub type Stream = Revocable<Records<Socket>>;
 
 /// Whose credential stood in the way of a connection.
 #[derive(Debug, thiserror::Error)]
@@ -56,8 +54,8 @@ pub struct Identity {
     pub serial: Serial,
     cluster: ClusterId,
     revocations: Arc<Revocations>,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    as_dialer: Arc<ClientConfig>,
+    as_server: Arc<ServerConfig>,
 }
 
 impl Identity {
@@ -79,12 +77,7 @@ impl Identity {
         let Some((role, serial)) = holder_of(file.id, &certificate) else {
             anyhow::bail!("it was not issued for cluster {}", file.id);
         };
-        let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-        let kx_groups = vec![ring::kx_group::X25519];
-        #[allow(deprecated, reason = "only because ring has no post-quantum key exchange")]
-        let provider =
-            Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() });
-
+        let provider = provider();
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots.clone())
@@ -100,15 +93,15 @@ impl Identity {
         server.alpn_protocols = vec![WIRE_VERSION.into()];
         server.send_tls13_tickets = 0;
 
-        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
         Ok(Identity {
             role,
             serial,
             expiries: Expiries::default(),
             cluster: file.id,
             revocations,
-            connector,
-            acceptor,
+            as_dialer: Arc::new(client),
+            as_server: Arc::new(server),
         })
     }
 
@@ -118,10 +111,10 @@ impl Identity {
         // Once a connection is given up, the kernel must not go on sending the calls that were left in it.
         socket2::SockRef::from(&tcp).set_linger(Some(std::time::Duration::ZERO))?;
         let (address, own_port) = (tcp.peer_addr()?, tcp.local_addr()?.port());
-        let mut stream = self.connector.connect(name, Socket::new(tcp)?).await?;
-        stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
-        let (role, serial) = self.other_end(stream.get_ref().1)?;
-        let admitted = self.revocations.admit(serial, TlsStream::from(stream));
+        let (config, socket) = (self.as_dialer.clone(), Socket::new(tcp)?);
+        let (stream, (role, serial)) =
+            handshake::connect(config, name, socket, |peer| self.other_end(peer)).await?;
+        let admitted = self.revocations.admit(serial, stream);
         let mut stream = admitted.map_err(|_| io::Error::other(Revoked::Theirs(serial)))?;
         match stream.read_u8().await? {
             REVOKED => Err(io::Error::other(Revoked::Ours(self.serial))),
@@ -137,12 +130,13 @@ impl Identity {
         }
         // This fails if the dialer has given up meanwhile, before any work is done for it.
         let (address, own_port) = (tcp.peer_addr()?, tcp.local_addr()?.port());
-        let mut stream = self.acceptor.accept(Socket::new(tcp)?).await?;
-        stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
-        let (role, serial) = self.other_end(stream.get_ref().1)?;
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let expiry = certificate.and_then(|certificate| expiry(certificate));
-        match self.revocations.admit(serial, TlsStream::from(stream)) {
+        let judge = |peer: &rustls::CommonState| {
+            let certificate = peer.peer_certificates().and_then(<[_]>::first);
+            Ok((self.other_end(peer)?, certificate.and_then(|certificate| expiry(certificate))))
+        };
+        let (stream, ((role, serial), expiry)) =
+            handshake::accept(self.as_server.clone(), Socket::new(tcp)?, judge).await?;
+        match self.revocations.admit(serial, stream) {
             Ok(mut stream) => {
                 stream.write_u8(WELCOME).await?;
                 stream.flush().await?;
@@ -173,6 +167,14 @@ impl Identity {
             io::Error::other(rustls::Error::from(CertificateError::ApplicationVerificationFailure))
         })
     }
+}
+
+/// The one cipher and the one exchange of keys that are offered.
+pub(super) fn provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    let kx_groups = vec![ring::kx_group::X25519];
+    #[allow(deprecated, reason = "only because ring has no post-quantum key exchange")]
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 pub(super) fn roots(authority: &str) -> anyhow::Result<Arc<RootCertStore>> {
