@@ -18,6 +18,7 @@ use tidewater_protocol::block::{
 };
 use tidewater_protocol::volume::{DiskAt, Geometry, Site};
 use tidewater_protocol::{NodeId, RegionId};
+use tidewater_storage::Urgency;
 use tokio::time::timeout;
 
 use crate::courier::Trip;
@@ -133,8 +134,15 @@ impl Batch<'_> {
                 epoch: members[position].here.epoch,
                 block,
             };
-            let call = ConfirmBlocks(items.iter().map(confirm).collect());
-            worker.ask_for_many(node, call, Bytes::new()).await.unwrap_or_default().0
+            let calls = items.iter().map(confirm).collect();
+            if node == worker.node {
+                return worker.storage.confirm_each(Urgency::Background, calls).await;
+            }
+            worker
+                .ask_for_many(node, ConfirmBlocks(calls), Bytes::new())
+                .await
+                .unwrap_or_default()
+                .0
         };
         let answers = self.ask_each_node(|it| it.here.holders().collect(), ask).await;
         self.members.iter_mut().for_each(|member| member.lacking.clear());
@@ -187,12 +195,18 @@ impl Batch<'_> {
     async fn store(&mut self, spans: &[Option<Arc<CodedSpan>>]) {
         let (worker, members) = (self.worker, &self.members);
         let ask = |node, items: Vec<Item>| async move {
-            let (mut writes, mut data) = (Vec::new(), Vec::new());
-            for Item { position, block, at } in items {
+            let blocks = items.into_iter().map(|Item { position, block, at }| {
                 let span = spans[position].as_ref().expect("a member that was not read drops out");
-                let coded = &span.blocks()[usize::from(block.index)];
-                let (epoch, sums) = (members[position].here.epoch, coded.sums().clone());
-                writes.push(WriteBlock { disk: at.disk, epoch, block, sums, proof: None });
+                (at.disk, &span.blocks()[usize::from(block.index)], members[position].here.epoch)
+            });
+            if node == worker.node {
+                let own = blocks.map(|(disk, coded, epoch)| Ok((disk, coded.clone(), epoch)));
+                return worker.storage.store_each(own.collect()).await;
+            }
+            let (mut writes, mut data) = (Vec::new(), Vec::new());
+            for (disk, coded, epoch) in blocks {
+                let (block, sums) = (coded.id(), coded.sums().clone());
+                writes.push(WriteBlock { disk, epoch, block, sums, proof: None });
                 data.push(&coded.data()[..]);
             }
             let payload = Bytes::from(data.concat());

@@ -4,16 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::FutureExt;
+use futures::future::join_all;
 use tidewater_blocks::Block;
 use tidewater_net::Context;
 use tidewater_protocol::block::{
-    BlockId, BlockServiceError, ConfirmBlocks, MAX_BATCH_BLOCKS, MAX_BATCH_BYTES, ReadBlock,
-    ReadBlocks, WriteBlock, WriteBlocks,
+    BlockId, BlockServiceError, ConfirmBlock, ConfirmBlocks, MAX_BATCH_BLOCKS, MAX_BATCH_BYTES,
+    ReadBlock, ReadBlocks, WriteBlock, WriteBlocks,
 };
+use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::{DiskId, RpcError};
 
-use crate::calls::Answer;
+use crate::calls::{Answer, urgency};
 use crate::{Storage, Urgency};
 
 type Outcomes = Vec<Result<(), BlockServiceError>>;
@@ -25,6 +27,19 @@ fn batch_bytes(mut blocks: impl ExactSizeIterator<Item = BlockId>) -> Option<usi
     bytes.filter(|&bytes| is_few && bytes <= MAX_BATCH_BYTES)
 }
 
+/// Like [`join_all`], which makes a task of each of many futures. Most of these are answered from memory, and need none.
+async fn at_once<F: Future>(futures: impl Iterator<Item = F>) -> Vec<F::Output> {
+    let (mut answers, mut waiting) = (Vec::new(), Vec::new());
+    for future in futures {
+        let mut future = Box::pin(future);
+        let answer = future.as_mut().now_or_never();
+        waiting.extend(answer.is_none().then_some(future));
+        answers.push(answer);
+    }
+    let mut late = join_all(waiting).await.into_iter();
+    answers.into_iter().filter_map(|answer| answer.or_else(|| late.next())).collect()
+}
+
 impl Storage {
     pub(crate) async fn confirm_all(
         self: Arc<Self>,
@@ -34,8 +49,12 @@ impl Storage {
         if calls.len() > MAX_BATCH_BLOCKS {
             return Ok(Err(BlockServiceError::Invalid));
         }
-        let confirm = |call| self.clone().confirm(context.clone(), call);
-        try_join_all(calls.into_iter().map(confirm)).await.map(Ok)
+        Ok(Ok(self.confirm_each(urgency(&context, Urgency::Write), calls).await))
+    }
+
+    /// Answers each of the `calls`.
+    pub async fn confirm_each(&self, urgency: Urgency, calls: Vec<ConfirmBlock>) -> Outcomes {
+        at_once(calls.into_iter().map(|call| self.confirm_as(urgency, call))).await
     }
 
     pub(crate) async fn read_all(
@@ -49,7 +68,8 @@ impl Storage {
         let read = |(disk, block): (DiskId, BlockId)| {
             self.clone().read(context.clone(), ReadBlock { disk, block, pages: block.span.pages() })
         };
-        let reads = try_join_all(blocks.into_iter().map(read)).await?;
+        let reads: Vec<_> =
+            at_once(blocks.into_iter().map(read)).await.into_iter().collect::<Result<_, _>>()?;
         let (outcomes, data): (Vec<_>, Vec<_>) =
             reads.into_iter().map(|(sums, data)| (sums.map(drop), data)).unzip();
         Ok((Ok(outcomes), data.concat().into()))
@@ -65,13 +85,24 @@ impl Storage {
         if batch_bytes(calls.iter().map(|call| call.block)) != Some(payload.len()) {
             return Ok(Err(BlockServiceError::Invalid));
         }
-        let mut outcomes = vec![Ok(()); calls.len()];
-        let mut by_disk = BTreeMap::new();
-        for (position, &WriteBlock { disk, epoch, block, ref sums, .. }) in calls.iter().enumerate()
-        {
+        let check = |WriteBlock { disk, epoch, block, sums, .. }| {
             let data = payload.split_to(block.span.block_bytes());
-            outcomes[position] = self.drive(disk, Urgency::Background).and_then(|drive| {
-                let checked = Block::check(block, sums.clone(), data)?;
+            Ok((disk, Block::check(block, sums, data)?, epoch))
+        };
+        Ok(Ok(self.store_each(calls.into_iter().map(check).collect()).await))
+    }
+
+    /// Stores each block that is sound on its disk, for the maintenance worker of a node of this region.
+    pub async fn store_each(
+        &self,
+        blocks: Vec<Result<(DiskId, Block, Epoch), BlockServiceError>>,
+    ) -> Outcomes {
+        let offered = Vec::from_iter(blocks.iter().flatten().map(|(disk, it, _)| (*disk, it.id())));
+        let mut outcomes = vec![Ok(()); blocks.len()];
+        let mut by_disk = BTreeMap::new();
+        for (position, block) in blocks.into_iter().enumerate() {
+            outcomes[position] = block.and_then(|(disk, checked, epoch)| {
+                let drive = self.drive(disk, Urgency::Background)?;
                 let (_, positions, blocks) =
                     by_disk.entry(disk).or_insert((drive, Vec::new(), Vec::new()));
                 positions.push(position);
@@ -88,7 +119,7 @@ impl Storage {
             outcomes[position] = outcome;
         }
         let mut leftovers = self.leftovers.lock();
-        calls.iter().for_each(|call| leftovers.handle_stored(call.disk, call.block));
-        Ok(Ok(outcomes))
+        offered.into_iter().for_each(|(disk, block)| leftovers.handle_stored(disk, block));
+        outcomes
     }
 }

@@ -38,7 +38,7 @@ enum Existing {
 pub(crate) type Answer<T> = Result<Result<T, BlockServiceError>, RpcError>;
 
 /// Whatever another node asks for is background work.
-fn urgency(context: &Context, of_a_user: Urgency) -> Urgency {
+pub(crate) fn urgency(context: &Context, of_a_user: Urgency) -> Urgency {
     if context.role.node().is_some() { Urgency::Background } else { of_a_user }
 }
 
@@ -209,19 +209,24 @@ impl Storage {
         })
     }
 
-    pub(crate) async fn confirm(
-        self: Arc<Self>,
-        context: Context,
+    async fn confirm(self: Arc<Self>, context: Context, call: ConfirmBlock) -> Answer<()> {
+        Ok(self.confirm_as(urgency(&context, Urgency::Write), call).await)
+    }
+
+    /// Answers a [`ConfirmBlock`].
+    pub async fn confirm_as(
+        &self,
+        urgency: Urgency,
         call: ConfirmBlock,
-    ) -> Answer<()> {
-        let urgency = urgency(&context, Urgency::Write);
+    ) -> Result<(), BlockServiceError> {
         if let Ok(drive) = self.drive(call.disk, urgency)
             && let Some(answer) = drive.disk.confirm_from_index(call.block, call.epoch)
         {
-            return Ok(answer);
+            return answer;
         }
         let work = move |disk: &Disk| disk.confirm(call.block, call.epoch);
-        Ok(self.on_disk(call.disk, urgency, work).await)
+        // Boxed, since a batch has hundreds of these futures, and few get this far.
+        Box::pin(self.on_disk(call.disk, urgency, work)).await
     }
 
     async fn enforce(self: Arc<Self>, context: Context, call: EnforceEpoch) -> Answer<Epoch> {
