@@ -146,9 +146,9 @@ async fn serve_metadata(
     use tidewater_metadata::{Config, StartError};
 
     let (node, cache) = (config.id()?, cache_of(config).as_u64());
-    // A ninth is for the store, six for what the machines have read from it, and the rest for paths.
+    // A ninth is for the store, five for what the machines have read from it, two for paths and one for the flat index.
     let store_bytes = cache / 9;
-    let limits = Limits { cache_bytes: cache / 9 * 6, ..Limits::default() };
+    let limits = Limits { cache_bytes: cache / 9 * 5, ..Limits::default() };
     let log_bytes = config.log_size.unwrap_or_else(|| log_size_for(ByteSize(cache))).as_u64();
     let (cluster, mark_dir) = (config.cluster.id, config.mark_dir.as_deref());
     let disks = match tidewater_consensus::open(

@@ -47,7 +47,22 @@ pub struct Group<M> {
 impl<M> Group<M> {
     /// The time that `read` is given is that of the last command, or of a later seal.
     pub fn read<R>(&self, read: impl FnOnce(&M, &Overlay, Time) -> R) -> Result<R, RpcError> {
-        let contents = self.contents.read();
+        self.show(&self.contents.read(), read)
+    }
+
+    /// The same, unless it would have to wait for the lock.
+    pub fn try_read<R>(
+        &self,
+        read: impl FnOnce(&M, &Overlay, Time) -> R,
+    ) -> Result<Option<R>, RpcError> {
+        self.contents.try_read().map(|contents| self.show(&contents, read)).transpose()
+    }
+
+    fn show<R>(
+        &self,
+        contents: &Option<Contents<M>>,
+        read: impl FnOnce(&M, &Overlay, Time) -> R,
+    ) -> Result<R, RpcError> {
         let Contents { machine, state, applied } = contents.as_ref().ok_or(RpcError::NotHere)?;
         Ok(read(machine, state, Time(self.sealed_ns.load(Ordering::Acquire)).max(applied.time)))
     }

@@ -189,6 +189,15 @@ impl<M: Machine> Host<M> {
         self.for_reader(group)?.read(read)
     }
 
+    /// Like [`Host::read`], but it gives nothing where that would make its thread wait.
+    pub fn try_read<R>(
+        &self,
+        group: GroupId,
+        read: impl FnOnce(&M, &Overlay, Time) -> R,
+    ) -> Result<Option<R>, RpcError> {
+        self.for_reader(group)?.try_read(read)
+    }
+
     /// Whether [`Host::read`] would now have to wait, and its thread with it.
     pub fn is_applying(&self, group: GroupId) -> bool {
         self.0.shared.group(group).is_ok_and(|group| group.contents.is_locked_exclusive())

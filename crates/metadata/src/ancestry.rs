@@ -335,15 +335,17 @@ impl Node {
         })
     }
 
-    /// What the cache knows to have been above `dir` at `time`, which its shard has reached here.
+    /// What the cache knows to have been above `dir` at `time`, which its shard has reached here. It waits for no lock.
     fn cached_ancestors(&self, dir: DirId, time: Time) -> Result<Option<Arc<Ancestors>>, RpcError> {
         let Some(cached) = self.ancestors.0.get(&dir).filter(|it| it.since <= time) else {
             return Ok(None);
         };
         let is_good = time <= cached.path.at
-            || self.read(self.shards.of(dir), |shard, _, now| {
-                Ok(time <= now && shard.path_held(&cached.path, time) == Some(true))
-            })?;
+            || self
+                .try_read(self.shards.of(dir), |shard, _, now| {
+                    Ok(time <= now && shard.path_held(&cached.path, time) == Some(true))
+                })?
+                .is_some_and(|held| held.unwrap_or(false));
         Ok(is_good.then_some(cached))
     }
 

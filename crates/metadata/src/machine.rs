@@ -10,10 +10,13 @@ use tidewater_protocol::format::Level;
 use tidewater_protocol::{ClusterMap, GroupId, Time, codec};
 
 use crate::levels::{GroupLevel, Levels, Logged};
+use crate::reads::ShardIndex;
 
 pub struct Machine {
     pub kind: Kind,
     level: Arc<GroupLevel>,
+    /// Only a shard's is used.
+    pub index: ShardIndex,
 }
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are shards")]
@@ -43,7 +46,7 @@ impl Machine {
             GroupId::Coordinator => Coordinator::load(map.shards, state).map(Kind::Coordinator),
             GroupId::Registry => Registry::load(map, state).map(Kind::Registry),
         };
-        Ok(Machine { kind: kind?, level })
+        Ok(Machine { kind: kind?, level, index: ShardIndex::default() })
     }
 }
 
@@ -63,7 +66,7 @@ impl tidewater_consensus::Machine for Machine {
                 let Logged { offset, command, raise_to } = decode(command)?;
                 // A rise to level 1 is in logs that an earlier release has applied, and must do only what it did there.
                 let leaves_first = raise_to > Level(1) && level.get() == Level::FIRST;
-                level.apply(state, raise_to, |state| {
+                level.apply(&mut self.index.watch(state), raise_to, |state| {
                     if leaves_first {
                         it.begin_counting_links(state, *now)?;
                     }
@@ -87,7 +90,7 @@ impl tidewater_consensus::Machine for Machine {
 
     fn handle_term_jump(&mut self, state: &mut dyn State, time: Time) {
         if let Kind::Shard(it) = &mut self.kind {
-            it.handle_term_jump(state, time);
+            it.handle_term_jump(&mut self.index.watch(state), time);
         }
     }
 
@@ -117,6 +120,28 @@ pub struct TheCoordinator;
 
 #[derive(Clone, Copy)]
 pub struct TheRegistry;
+
+/// A shard together with its index, for a reader.
+#[derive(Clone, Copy)]
+pub struct WholeMachine(pub tidewater_protocol::ShardId);
+
+impl Group for WholeMachine {
+    type Machine = Machine;
+    type Command = shard::Command;
+    type Output = Output;
+
+    fn id(self) -> GroupId {
+        self.0.into()
+    }
+
+    fn machine(machine: &Machine) -> &Machine {
+        machine
+    }
+
+    fn output(output: Output) -> Output {
+        output
+    }
+}
 
 macro_rules! group {
     ($name:ty, $variant:ident, $module:ident, $id:expr) => {

@@ -32,6 +32,7 @@ use crate::pace::Pace;
 use crate::paths::KnownPaths;
 use crate::primary::Regions;
 use crate::quotas::QuotaNews;
+use crate::reads::IndexFiller;
 use crate::reserve::Reserve;
 use crate::routing::Leaders;
 use crate::seals::Seals;
@@ -61,6 +62,7 @@ pub struct Node {
     pub leaders: Leaders,
     pub levels: Arc<Levels>,
     pub paths: KnownPaths,
+    pub index_filler: IndexFiller,
     pub ancestors: AncestorCache,
     pub found_spans: FoundSpans,
     pub open_files: OpenFiles,
@@ -139,7 +141,8 @@ impl Node {
             host: Host::start(env, host_config, disks, &peers, load).await.map_err(explain)?,
             levels,
             leaders: Leaders::default(),
-            paths: KnownPaths::new(config.limits.cache_bytes / 3),
+            paths: KnownPaths::new(config.limits.cache_bytes / 5 * 2),
+            index_filler: IndexFiller::new(config.limits.cache_bytes / 5),
             ancestors: AncestorCache::new(config.limits.cache_bytes / 8),
             found_spans: FoundSpans::default(),
             open_files: OpenFiles::default(),
@@ -233,7 +236,26 @@ impl Node {
         let found = self.host.read(group.id(), |it, state, now| {
             state.if_resident(|state| read(G::machine(it), state, now))
         });
-        match found? {
+        self.stop_at_fault(found?)
+    }
+
+    /// Like [`Node::read_resident`], but it waits for no lock either, and gives nothing while an entry is being applied.
+    pub fn try_read<G: Group, R>(
+        &self,
+        group: G,
+        read: impl FnOnce(&G::Machine, &dyn State, Time) -> Result<R, KvError>,
+    ) -> Result<Option<Result<R, Miss>>, RpcError> {
+        let found = self.host.try_read(group.id(), |it, state, now| {
+            state.if_resident(|state| read(G::machine(it), state, now))
+        });
+        found?.map(|found| self.stop_at_fault(found)).transpose()
+    }
+
+    fn stop_at_fault<R>(
+        &self,
+        found: Result<Result<R, KvError>, Miss>,
+    ) -> Result<Result<R, Miss>, RpcError> {
+        match found {
             Ok(result) => result.map(Ok).map_err(|fault| self.stop(fault)),
             Err(miss) => Ok(Err(miss)),
         }

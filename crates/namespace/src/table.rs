@@ -54,6 +54,11 @@ impl<K: Key, V: Value> Table<K, V> {
         Table { tag, row: PhantomData }
     }
 
+    /// The first byte of its keys.
+    pub const fn tag(&self) -> u8 {
+        self.tag
+    }
+
     /// The table of a group's [level](crate::level).
     pub const fn of_level() -> Self {
         Table { tag: LEVEL_TAG, row: PhantomData }

@@ -18,6 +18,8 @@ pub enum Bug {
     ReadWithoutConfirming,
     /// The read port confirms a call by an ask that left before the call came.
     JoinEarlierBatch,
+    /// A directory stays in the flat index although one of its rows is written.
+    KeepChangedDirectory,
     /// A repeated request is run again.
     ForgetOutcomes,
     /// A read does not wait for the intent on its name.

@@ -55,6 +55,13 @@ pub struct Way {
     is_remembered: bool,
 }
 
+/// Why a way is not at hand.
+pub enum NoWay {
+    /// The coordinator is applying an entry, which takes only a moment.
+    Locked,
+    NotInMemory,
+}
+
 impl Way {
     /// The directory at the end of a path of that `depth`, if the way gets there and this node holds its shard.
     pub fn end(&self, node: &Node, depth: usize) -> Option<Resolved> {
@@ -106,7 +113,7 @@ impl Node {
         ByPath { names, mut read }: ByPath<R>,
     ) -> Result<Walked<R::Found>, RpcError> {
         let present = Present::of(&self);
-        let mut at_hand = self.way_at_hand(&context.role, present, &names, read.scope())?;
+        let mut at_hand = self.way_at_hand(&context.role, present, &names, read.scope())?.ok();
         loop {
             let way = match at_hand.take() {
                 Some(way) => way,
@@ -123,14 +130,14 @@ impl Node {
         }
     }
 
-    /// The way along `names`, if it is known, or this node has the coordinator's rows for it in memory.
+    /// The way along `names`, if it is known, or this node has the coordinator's rows for it in memory. It waits for nothing.
     pub fn way_at_hand(
         &self,
         role: &Role,
         present: Present,
         names: &[Name],
         Scope { user, when, .. }: &Scope,
-    ) -> Result<Option<Way>, RpcError> {
+    ) -> Result<Result<Way, NoWay>, RpcError> {
         permit(role.speaks_for(user))?;
         if names.len() > MAX_DEPTH {
             return Err(RpcError::Malformed("the path is too deep".into()));
@@ -139,15 +146,17 @@ impl Node {
         if let Some(chain) = self.paths.chain(names).filter(|chain| self.is_worth_trying(chain)) {
             let dirs = follow(&chain.value, user, latest.min(chain.time));
             if dirs.value.len() == names.len() {
-                return Ok(Some(Way { dirs, is_remembered: true }));
+                return Ok(Ok(Way { dirs, is_remembered: true }));
             }
         }
         let trace = |_: &_, state: &dyn State, time| trace_in(state, time, names, false);
-        let Ok(Ok(Timed { time, value })) = self.read_resident(TheCoordinator, trace) else {
-            return Ok(None);
+        let Timed { time, value } = match self.try_read(TheCoordinator, trace) {
+            Ok(Some(Ok(traced))) => traced,
+            Ok(None) => return Ok(Err(NoWay::Locked)),
+            _ => return Ok(Err(NoWay::NotInMemory)),
         };
         self.paths.learn(names, &value.links, time);
-        Ok(Some(Way { dirs: follow(&value.links, user, latest.min(time)), is_remembered: false }))
+        Ok(Ok(Way { dirs: follow(&value.links, user, latest.min(time)), is_remembered: false }))
     }
 
     /// Whether to use a known path without asking the coordinator. If this node holds the shard at

@@ -5,8 +5,9 @@
 //! time, which it has usually reached.
 //!
 //! `rules` decides whether a read is ready and what it finds. This file does the waiting, for calls that come over
-//! connections and for those that the `port` could not answer at once.
+//! connections and for those that the `port` could not answer at once. The port finds most answers in the `index`.
 
+mod index;
 mod port;
 mod rules;
 
@@ -28,9 +29,10 @@ use tokio::time::{Instant, timeout_at};
 use crate::ancestry::checked_user;
 use crate::hindsight::PastRead;
 use crate::node::{MAX_FETCHES_PER_READ, Node};
+pub use index::{IndexFiller, ShardIndex};
 pub use port::PortReads;
 pub use rules::Present;
-use rules::{Obstacle, Read, Step, conclude, release};
+use rules::{Obstacle, Read, Step, Waits, conclude, release};
 
 /// How long a read in the primary waits for a leader or an intent. It outlasts an election.
 pub const TIMEOUT: Duration = Duration::from_secs(1);
@@ -70,7 +72,7 @@ impl Node {
         query: &Q,
     ) -> Result<Answer<Q::Value>, RpcError> {
         let role = &*context.role;
-        let mut read = Read::begin(self, role, Present::of(self), query)?;
+        let mut read = Read::begin(self, role, Present::of(self), query, Waits::ForLock)?;
         if !context.line.is_repeat() {
             self.reads.count(read.shard);
             self.callers.count_read(Instant::now(), context.line.machine(), query.scope());
@@ -108,6 +110,7 @@ impl Node {
             };
             match obstacle {
                 Obstacle::Unconfirmed => unreachable!("a read is confirmed before all else"),
+                Obstacle::Locked => unreachable!("a handler waits for the lock"),
                 Obstacle::Unsealed(time) => {
                     self.bring_to(shard, time).await?;
                     read.handle_prepared(Present::of(self))?;
@@ -115,7 +118,11 @@ impl Node {
                 Obstacle::Cold(miss) => {
                     self.fetch(miss, &mut admission).await?;
                     fetches += 1;
-                    read.waits_for_disk = fetches == MAX_FETCHES_PER_READ;
+                    read.waits = if fetches == MAX_FETCHES_PER_READ {
+                        Waits::ForDisk
+                    } else {
+                        Waits::ForLock
+                    };
                 }
                 Obstacle::Blocked(now) => {
                     let deadline = || Instant::now() + self.read_timeout(shard, read.when);
@@ -124,7 +131,7 @@ impl Node {
                     change.await.map_err(|_| RpcError::Behind)??;
                 }
                 Obstacle::Paused => {
-                    (read.waits_for_disk, blocked_until) = (true, None);
+                    (read.waits, blocked_until) = (Waits::ForDisk, None);
                     tokio::task::yield_now().await;
                 }
                 Obstacle::Slow(copy) => {

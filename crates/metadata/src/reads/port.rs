@@ -5,20 +5,22 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::Serialize;
 use tidewater_consensus::{Ask, BatchConfirmer, Confirmation, Confirming, Seats};
 use tidewater_net::datagram::News;
 use tidewater_net::{FastPath, Peer, PeerCall, Progress, Reply, decode_call};
 use tidewater_protocol::by_path::{ByPath, PathRead, Walked};
-use tidewater_protocol::read::{GetLayout, List, Lookup, StatDir};
-use tidewater_protocol::{FsError, Method, NodeId, Role, RpcError, Time, codec};
+use tidewater_protocol::read::{Answer, GetLayout, List, Lookup, Scope, StatDir};
+use tidewater_protocol::{FsError, Method, NodeId, Role, RpcError, Time, Timed, codec};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::rules::{Obstacle, Present, Read, Step};
+use super::index::Indexed;
+use super::rules::{Obstacle, Present, Read, Step, Waits};
 use crate::hindsight::PastRead;
 use crate::machine::Machine;
 use crate::node::Node;
-use crate::paths::Way;
+use crate::paths::{NoWay, Way};
 
 /// How long a call may wait here for voters, or for an entry that is committed. Its handler then outlasts an election.
 const CONFIRMING_TIMEOUT: Duration = Duration::from_millis(50);
@@ -51,6 +53,8 @@ pub enum PortCall {
     StatDir(DirectoryRead<StatDir>),
     /// A read by a path that ends early, or leads to a shard that is not here. The caller goes on from there.
     DeadEnd(Way),
+    /// A read by a path that has to be traced, while the coordinator is locked. It begins anew from its message.
+    Untraced(Method, Vec<u8>),
     Layout(GetLayout),
     Ask(Ask),
     GetMark,
@@ -88,7 +92,7 @@ impl PortReads {
         query: Q,
         way: Option<Way>,
     ) -> Result<Option<DirectoryRead<Q>>, RpcError> {
-        let read = Read::begin(&self.node, role, self.present, &query)?;
+        let read = Read::begin(&self.node, role, self.present, &query, Waits::Never)?;
         self.node.host.prefetch(read.shard.into());
         Ok(Some(DirectoryRead { query, read, way, confirmation: None }))
     }
@@ -96,18 +100,25 @@ impl PortReads {
     fn begin_by_path<R: PathRead + PastRead<Value = R::Found>>(
         &self,
         role: &Role,
-        ByPath { names, mut read }: ByPath<R>,
+        message: &[u8],
         call: fn(DirectoryRead<R>) -> PortCall,
     ) -> Result<Option<PortCall>, RpcError> {
-        let way = self.node.way_at_hand(role, self.present, &names, read.scope())?;
-        let Some(dir) = way.as_ref().and_then(|way| way.end(&self.node, names.len())) else {
-            return Ok(way.map(PortCall::DeadEnd));
+        let ByPath::<R> { names, mut read } = decode_call(message)?;
+        let way = match self.node.way_at_hand(role, self.present, &names, read.scope())? {
+            Ok(way) => way,
+            Err(NoWay::Locked) => {
+                return Ok(Some(PortCall::Untraced(R::BY_PATH, message.to_vec())));
+            }
+            Err(NoWay::NotInMemory) => return Ok(None),
+        };
+        let Some(dir) = way.end(&self.node, names.len()) else {
+            return Ok(Some(PortCall::DeadEnd(way)));
         };
         read.scope_mut().dir = dir;
-        Ok(self.begin_read(role, read, way)?.map(call))
+        Ok(self.begin_read(role, read, Some(way))?.map(call))
     }
 
-    fn poll_read<Q: PastRead<Value: serde::Serialize>>(
+    fn poll_read<Q: Indexed>(
         &mut self,
         role: &Role,
         DirectoryRead { query, read, way, confirmation }: &mut DirectoryRead<Q>,
@@ -115,7 +126,7 @@ impl PortReads {
         reply: Reply<'_>,
     ) -> Result<Progress, RpcError> {
         let (group, is_repeat, machine) = (read.shard.into(), reply.is_repeat, reply.machine);
-        let answer = loop {
+        let progress = loop {
             if let Some(pending) = confirmation {
                 let confirming = match self.present {
                     Present::Confirmed => self.confirmer.poll(group, pending)?,
@@ -135,41 +146,87 @@ impl PortReads {
                 }
                 *confirmation = None;
             }
-            // The calls for all other shards must not wait with this one for its lock.
-            if self.node.host.is_applying(group) {
-                return Ok(self.look_again(waited < CONFIRMING_TIMEOUT));
+            if let Some(Timed { time, value }) = read.step_by_index(&self.node, role, query)? {
+                break self.send_hit(
+                    role,
+                    query.scope(),
+                    way.take(),
+                    time,
+                    value.bytes(),
+                    reply,
+                )?;
             }
             match read.step(&self.node, role, query)? {
-                Step::Ready(answer) => break answer,
+                Step::Ready(answer) => {
+                    break self.send(role, query.scope(), way.take(), answer, reply)?;
+                }
                 Step::NotYet(Obstacle::Unconfirmed) => {
                     *confirmation = Some(Confirmation::default())
                 }
                 Step::NotYet(Obstacle::Blocked(_)) => {
                     return Ok(self.look_again(waited < BLOCKED_TIMEOUT));
                 }
+                Step::NotYet(Obstacle::Locked) => {
+                    return Ok(self.look_again(waited < CONFIRMING_TIMEOUT));
+                }
                 Step::NotYet(_) => return Ok(Progress::LeftToHandler),
             }
         };
-        let progress = match way.take() {
-            Some(way) if way.is_outdated_by(&answer) => return Ok(Progress::LeftToHandler),
-            Some(way) => reply.send(&Walked { dirs: way.dirs, answer: Some(answer) }),
-            None => match self.node.user_in_doubt(role, query.scope().dir.id, &answer)? {
-                Some(_) => return Ok(Progress::LeftToHandler),
-                None => reply.send(&answer),
-            },
-        };
         // Only now, since a handler counts the reads that are left to it.
-        if !is_repeat {
+        if !is_repeat && progress != Progress::LeftToHandler {
             self.node.reads.count(read.shard);
             self.node.callers.count_read(self.now, Some(machine), query.scope());
         }
         Ok(progress)
     }
 
+    fn send<T: Serialize>(
+        &self,
+        role: &Role,
+        scope: &Scope,
+        way: Option<Way>,
+        answer: Answer<T>,
+        reply: Reply<'_>,
+    ) -> Result<Progress, RpcError> {
+        Ok(match way {
+            Some(way) if way.is_outdated_by(&answer) => Progress::LeftToHandler,
+            Some(way) => reply.send(&Walked { dirs: way.dirs, answer: Some(answer) }),
+            None if self.node.user_in_doubt(role, scope.dir.id, &answer)?.is_some() => {
+                Progress::LeftToHandler
+            }
+            None => reply.send(&answer),
+        })
+    }
+
+    /// The same for an answer whose `value` is encoded already. That is the last field of either kind of reply.
+    fn send_hit(
+        &self,
+        role: &Role,
+        scope: &Scope,
+        way: Option<Way>,
+        time: Time,
+        value: &[u8],
+        reply: Reply<'_>,
+    ) -> Result<Progress, RpcError> {
+        let is_in_doubt =
+            || self.node.user_in_doubt(role, scope.dir.id, &Timed { time, value: Ok(()) });
+        Ok(match way {
+            Some(way) => reply.send_with_tail(&(way.dirs, Some(time)), value),
+            None if is_in_doubt()?.is_some() => Progress::LeftToHandler,
+            None => reply.send_with_tail(&time, value),
+        })
+    }
+
     /// A layout never changes, so only its absence needs the replica to be up to date.
-    fn poll_layout(&self, &GetLayout { file, .. }: &GetLayout, reply: Reply<'_>) -> Progress {
-        match self.node.read_resident(file.home(), |it, state, _| it.files().layout(state, file)) {
-            Ok(Ok(Some(layout))) => reply.send(&Ok::<_, FsError>(layout)),
+    fn poll_layout(
+        &mut self,
+        &GetLayout { file, .. }: &GetLayout,
+        waited: Duration,
+        reply: Reply<'_>,
+    ) -> Progress {
+        match self.node.try_read(file.home(), |it, state, _| it.files().layout(state, file)) {
+            Ok(Some(Ok(Some(layout)))) => reply.send(&Ok::<_, FsError>(layout)),
+            Ok(None) => self.look_again(waited < CONFIRMING_TIMEOUT),
             _ => Progress::LeftToHandler,
         }
     }
@@ -206,8 +263,8 @@ impl FastPath for PortReads {
     ) -> Result<Option<PortCall>, RpcError> {
         use PortCall::*;
         Ok(match method {
-            Method::LookupByPath => self.begin_by_path(role, decode_call(message)?, Lookup)?,
-            Method::ListByPath => self.begin_by_path(role, decode_call(message)?, List)?,
+            Method::LookupByPath => self.begin_by_path(role, message, Lookup)?,
+            Method::ListByPath => self.begin_by_path(role, message, List)?,
             Method::Lookup => self.begin_read(role, decode_call(message)?, None)?.map(Lookup),
             Method::List => self.begin_read(role, decode_call(message)?, None)?.map(List),
             Method::StatDir => self.begin_read(role, decode_call(message)?, None)?.map(StatDir),
@@ -232,7 +289,15 @@ impl FastPath for PortReads {
             PortCall::DeadEnd(way) => {
                 Ok(reply.send(&Walked::<()> { dirs: way.dirs.clone(), answer: None }))
             }
-            PortCall::Layout(call) => Ok(self.poll_layout(call, reply)),
+            PortCall::Layout(call) => Ok(self.poll_layout(call, waited, reply)),
+            PortCall::Untraced(method, message) => match self.begin(role, *method, message)? {
+                Some(PortCall::Untraced(..)) => Ok(self.look_again(waited < CONFIRMING_TIMEOUT)),
+                Some(begun) => {
+                    *call = begun;
+                    self.poll(role, call, waited, reply)
+                }
+                None => Ok(Progress::LeftToHandler),
+            },
             PortCall::Ask(ask) => Ok(reply.send(&self.node.host.answer_ask(*ask))),
             PortCall::GetMark => Ok(reply.send(&self.node.mark_for_peer(role)?)),
         }

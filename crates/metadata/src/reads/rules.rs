@@ -3,7 +3,7 @@
 //! A [`Read`] goes as far as it can, and then gives its answer or names the [`Obstacle`]. A connection's handler waits
 //! that out and steps again. The read port steps again in a later round, or leaves the call to that handler.
 
-use tidewater_kv::{Miss, State};
+use tidewater_kv::{KvError, Miss, State};
 use tidewater_namespace::shard::{Detached, Polled, Reading};
 use tidewater_protocol::read::{Answer, When};
 use tidewater_protocol::{FsError, Redact, Resolved, Role, RpcError, ShardId, Time, Timed};
@@ -11,6 +11,7 @@ use tokio::time::Duration;
 
 use crate::ancestry::checked_user_of;
 use crate::hindsight::PastRead;
+use crate::machine::Group;
 use crate::node::{Node, permit};
 
 /// A path that is in steady use is dated anew sooner than this, and is not worth a second look.
@@ -51,9 +52,34 @@ pub struct Read<Q: PastRead> {
     pub when: When,
     pub(super) reading: Reading<Q>,
     /// Whether the replica has been confirmed, or asked to reach the time, if the read needs either.
-    is_prepared: bool,
-    /// Whether a row that is not in memory is read on this thread, and so is no obstacle.
-    pub(super) waits_for_disk: bool,
+    pub(super) is_prepared: bool,
+    pub(super) waits: Waits,
+}
+
+/// What a read waits for on its thread, so that it is no obstacle.
+#[derive(Clone, Copy)]
+pub enum Waits {
+    Never,
+    ForLock,
+    /// For the lock, and for a row that is not in memory.
+    ForDisk,
+}
+
+impl Waits {
+    /// Shows `read` the replica of `group`, unless that takes a wait of another kind.
+    pub fn read<G: Group, R, T>(
+        self,
+        node: &Node,
+        group: G,
+        read: impl FnOnce(&G::Machine, &dyn State, Time) -> Result<R, KvError>,
+    ) -> Result<Result<R, Obstacle<T>>, RpcError> {
+        let found = match self {
+            Waits::Never => node.try_read(group, read)?,
+            Waits::ForLock => Some(node.read_resident(group, read)?),
+            Waits::ForDisk => Some(Ok(node.read(group, read)?)),
+        };
+        Ok(found.map_or(Err(Obstacle::Locked), |found| found.map_err(Obstacle::Cold)))
+    }
 }
 
 pub enum Step<T> {
@@ -66,6 +92,8 @@ pub enum Obstacle<T> {
     Unconfirmed,
     /// The shard's leader must be asked to seal this time. Then call [`Read::handle_prepared`].
     Unsealed(Time),
+    /// An entry is being applied.
+    Locked,
     /// A row must be fetched from the disk.
     Cold(Miss),
     /// The replica must get past this log time: it has an intent in the way, or has not reached the read's time.
@@ -79,7 +107,13 @@ pub enum Obstacle<T> {
 }
 
 impl<Q: PastRead> Read<Q> {
-    pub fn begin(node: &Node, role: &Role, present: Present, query: &Q) -> Result<Self, RpcError> {
+    pub fn begin(
+        node: &Node,
+        role: &Role,
+        present: Present,
+        query: &Q,
+        waits: Waits,
+    ) -> Result<Self, RpcError> {
         let scope = query.scope();
         permit(role.speaks_for(&scope.user))?;
         let shard = node.shards.of(scope.dir.id);
@@ -87,7 +121,7 @@ impl<Q: PastRead> Read<Q> {
         present.resolve(scope.when)?;
         let (when, is_prepared) =
             (scope.when, !node.is_primary() && matches!(scope.when, When::At(_)));
-        Ok(Read { shard, when, reading: Reading::new(when), is_prepared, waits_for_disk: false })
+        Ok(Read { shard, when, reading: Reading::new(when), is_prepared, waits })
     }
 
     /// `present` must have been taken after the confirmation.
@@ -109,23 +143,20 @@ impl<Q: PastRead> Read<Q> {
                 return Ok(Step::Ready(Timed { time: Time::ZERO, value: Err(FsError::StalePath) }));
             }
             When::Latest { .. } => return Ok(Step::NotYet(Obstacle::Unconfirmed)),
-            When::At(time) if node.read(self.shard, |_, _, now| Ok(now < time))? => {
-                return Ok(Step::NotYet(Obstacle::Unsealed(time)));
-            }
-            When::At(_) => self.is_prepared = true,
+            When::At(time) => match self.waits.read(node, self.shard, |_, _, now| Ok(now))? {
+                Ok(now) if now < time => return Ok(Step::NotYet(Obstacle::Unsealed(time))),
+                Ok(_) => self.is_prepared = true,
+                Err(obstacle) => return Ok(Step::NotYet(obstacle)),
+            },
         }
         let reading = &mut self.reading;
         let poll = |it: &_, state: &dyn State, now| Ok((reading.poll(query, it, state, now)?, now));
-        let polled = match self.waits_for_disk {
-            true => Ok(node.read(self.shard, poll)?),
-            false => node.read_resident(self.shard, poll)?,
-        };
-        Ok(Step::NotYet(match polled {
+        Ok(Step::NotYet(match self.waits.read(node, self.shard, poll)? {
             Ok((Polled::Ready(answer), _)) => return conclude(role, query, answer),
             Ok((Polled::Blocked, now)) => Obstacle::Blocked(now),
             Ok((Polled::Paused, _)) => Obstacle::Paused,
             Ok((Polled::Detached(copy), _)) => Obstacle::Slow(copy),
-            Err(miss) => Obstacle::Cold(miss),
+            Err(obstacle) => obstacle,
         }))
     }
 
@@ -135,7 +166,10 @@ impl<Q: PastRead> Read<Q> {
         node.is_primary()
             && !dir.via.is_empty()
             && seen.since(dir.at) >= SUSPECT_PATH_AGE
-            && node.read(self.shard, |it, _, _| Ok(it.has_broken(dir))) == Ok(true)
+            && matches!(
+                node.try_read(self.shard, |it, _, _| Ok(it.has_broken(dir))),
+                Ok(Some(Ok(true)))
+            )
     }
 }
 

@@ -19,6 +19,9 @@ use crate::table::Table;
 const DIRS: Table<DirId, Live> = Table::new(b'd');
 pub const ENTRIES: Table<(DirId, Name), Found> = Table::in_runs(b'e');
 
+/// The tables of a [`WholeDirectory`](super::WholeDirectory). Their keys begin with its id.
+pub const TAGS: [u8; 2] = [DIRS.tag(), ENTRIES.tag()];
+
 /// How many of the store's tombstones a scan may meet while it holds the shard. A name that had been
 /// removed was measured to cost up to 0.45 µs, so these take about as long as the rows of a page.
 const MAX_TOMBSTONES: u64 = 2048;

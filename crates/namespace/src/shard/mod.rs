@@ -37,6 +37,7 @@ mod tails;
 mod unfinished;
 mod uptime;
 pub mod usage;
+mod whole;
 mod write;
 mod youngest;
 
@@ -65,12 +66,13 @@ use intents::Intents;
 use leases::Leases;
 pub use position::Position;
 pub use queries::Query;
-pub use read::{Detached, Polled, Reading};
+pub use read::{Cleared, Detached, Polled, Reading};
 use sharing::LastLoss;
 use snapshots::parts::{PartStep, Parts};
 use snapshots::{builds, catalog};
 use unfinished::Space;
 pub use uptime::{Moment, Uptime};
+pub use whole::WholeDirectory;
 
 const REPORTED_TERM_JUMP: Cell<u64> = Table::new(b'R');
 

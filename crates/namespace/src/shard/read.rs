@@ -47,6 +47,21 @@ pub struct Detached {
     pub(super) history_begins: Time,
 }
 
+/// Nothing is in a read's way, and its path holds.
+pub struct Cleared {
+    /// The time of the state to read, or [`Time::MAX`] for the newest.
+    pub read_at: Time,
+    /// The time of its answer.
+    pub time: Time,
+}
+
+/// What is to be done about a read now.
+enum Verdict {
+    Read(Cleared),
+    Wait,
+    Refuse(Time, FsError),
+}
+
 #[derive(Debug, Clone, Copy)]
 enum Stage {
     /// The newest state is wanted.
@@ -90,9 +105,27 @@ impl<Q: Query> Reading<Q> {
         state: &dyn State,
         now: Time,
     ) -> Result<Polled<Answer<Q::Value>>, KvError> {
+        match self.judge(query, shard, now) {
+            Verdict::Read(Cleared { read_at, time }) => {
+                answer(query, &mut self.progress, state, read_at, time, shard.history_begins)
+            }
+            Verdict::Wait => Ok(Polled::Blocked),
+            Verdict::Refuse(time, no) => Ok(Polled::Ready(Timed { time, value: Err(no) })),
+        }
+    }
+
+    /// What [`Reading::poll`] would read now, if it would, and nothing of that has been pruned. It touches no row.
+    pub fn cleared(&mut self, query: &Q, shard: &Shard, now: Time) -> Option<Cleared> {
+        match self.judge(query, shard, now) {
+            Verdict::Read(cleared) if cleared.read_at >= shard.history_begins => Some(cleared),
+            _ => None,
+        }
+    }
+
+    fn judge(&mut self, query: &Q, shard: &Shard, now: Time) -> Verdict {
         let dir = &query.scope().dir;
         if dir.via.len() > MAX_DEPTH {
-            return Ok(Polled::Ready(Timed { time: Time::ZERO, value: Err(FsError::NameTooLong) }));
+            return Verdict::Refuse(Time::ZERO, FsError::NameTooLong);
         }
         let on_path = shard.intents.on_path(dir);
         let on_target = match query.name() {
@@ -106,17 +139,15 @@ impl<Q: Query> Reading<Q> {
             true => it.commits_after.min(now.next()),
             false => it.since,
         };
-        let stale = |time| Ok(Polled::Ready(Timed { time, value: Err(FsError::StalePath) }));
-        let mut answer = |read_at, time| {
-            answer(query, &mut self.progress, state, read_at, time, shard.history_begins)
-        };
+        let stale = |time| Verdict::Refuse(time, FsError::StalePath);
+        let answer = |read_at, time| Verdict::Read(Cleared { read_at, time });
         loop {
             self.stage = match self.stage {
                 Stage::Latest => Stage::LatestSince(now),
                 Stage::LatestSince(time) | Stage::LatestIfPathHolds(time)
                     if on_path.is_some_and(|it| it.since <= time) =>
                 {
-                    return Ok(Polled::Blocked);
+                    return Verdict::Wait;
                 }
                 Stage::LatestSince(_) | Stage::LatestIfPathHolds(_)
                     if !shard.breaks.holds(dir, Time::MAX) =>
@@ -127,7 +158,7 @@ impl<Q: Query> Reading<Q> {
                 Stage::LatestSince(arrived) => match on_target.map(logged) {
                     // Postdating is no excuse: the coordinator's time may be past the promised one,
                     // and the move decided, while this shard's time is not.
-                    Some(since) if since <= arrived => return Ok(Polled::Blocked),
+                    Some(since) if since <= arrived => return Verdict::Wait,
                     _ if on_path.is_some() => Stage::LatestIfPathHolds(now),
                     // Later intents are not waited for, or a busy name would never be read. Under
                     // one, a name is as it was when the intent was logged, which was during this
@@ -140,12 +171,12 @@ impl<Q: Query> Reading<Q> {
                     None => return answer(Time::MAX, now),
                 },
                 Stage::At(time) if now < time || may_commit_by(on_path, time) => {
-                    return Ok(Polled::Blocked);
+                    return Verdict::Wait;
                 }
                 Stage::At(time) if !shard.breaks.holds(dir, time) => return stale(time),
                 Stage::At(time) => Stage::Snapshot(time),
                 Stage::Snapshot(time) if may_commit_by(on_target, time) => {
-                    return Ok(Polled::Blocked);
+                    return Verdict::Wait;
                 }
                 Stage::Snapshot(time) => return answer(time, time),
             };

@@ -13,6 +13,7 @@ mod cut_off_regions;
 mod datagrams;
 mod disks;
 mod failover;
+mod flat_index;
 mod floods;
 mod founding;
 mod hostile;

@@ -19,13 +19,13 @@ use tokio::time::{Instant, sleep};
 
 use crate::{ALICE, EAST, WEST, check, check_and_catch, chmod};
 
-const LATEST: When = When::Latest { seen: Time::ZERO };
+pub const LATEST: When = When::Latest { seen: Time::ZERO };
 
-fn name(name: &str) -> Name {
+pub fn name(name: &str) -> Name {
     Name::new(name).unwrap()
 }
 
-fn scope(user: &User, when: When, dir: DirId) -> Scope {
+pub fn scope(user: &User, when: When, dir: DirId) -> Scope {
     Scope { user: user.clone(), when, dir: Resolved::handle(dir) }
 }
 
@@ -46,7 +46,7 @@ async fn counts(cluster: &Cluster, node: &Node) -> PortCounts {
 }
 
 /// A caller whose reads `node` has begun to answer with no handler.
-async fn warm_caller(cluster: &Cluster, node: &Node) -> Result<PortCaller, Violation> {
+pub async fn warm_caller(cluster: &Cluster, node: &Node) -> Result<PortCaller, Violation> {
     let mut caller = cluster.port_caller(node, Role::Host).await?;
     let before = counts(cluster, node).await.answered;
     for _ in 0..100 {

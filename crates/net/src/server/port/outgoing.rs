@@ -39,10 +39,16 @@ pub struct Reply<'a> {
 impl Reply<'_> {
     /// Encodes `reply`, which must be of the call's reply type.
     pub fn send(self, reply: &impl Serialize) -> Progress {
+        self.send_with_tail(reply, &[])
+    }
+
+    /// The same for a reply whose last field is encoded already. `head` has the others, none of which may need a trailer.
+    pub fn send_with_tail(self, head: &impl Serialize, tail: &[u8]) -> Progress {
         let mut len = 0;
         self.replies.reply(self.id, |bytes| {
             let start = bytes.len();
-            codec::encode_message_into(reply, bytes);
+            codec::encode_message_into(head, bytes);
+            bytes.extend_from_slice(tail);
             len = bytes.len() - start;
         });
         Progress::Answered(len)
