@@ -22,6 +22,8 @@ pub enum Bug {
     RunWriteFromEachPacket,
     /// A client takes a write whose datagram is not answered for one that has not run.
     TakeSilenceForRefusal,
+    /// A directory stays in the flat index although one of its rows is written.
+    KeepChangedDirectory,
     /// A repeated request is run again.
     ForgetOutcomes,
     /// A read does not wait for the intent on its name.
