@@ -2,6 +2,7 @@
 //!
 //! Two voters that have lost only the link between them both go on leading, since each still has a majority.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -64,5 +65,5 @@ async fn pass_on(
         return Err(RpcError::Unreachable);
     }
     let send = |clock| peer.call_encoded(method, message, clock);
-    unless_silent(&peer, MAX_SILENCE, epoch_gate::call(&node, to, send)).await
+    unless_silent(&peer, MAX_SILENCE, pin!(epoch_gate::call(&node, to, send))).await
 }

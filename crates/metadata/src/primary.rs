@@ -10,6 +10,7 @@
 //! Silence has two meanings. It is reason enough not to send a write, but only the lack of every other sign of life is
 //! reason to say that the primary is unreachable. In between, as behind a congested link or a busy node, writers wait.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -232,7 +233,7 @@ impl Node {
     pub async fn with_primary<T>(
         &self,
         op: &Op,
-        work: impl Future<Output = Result<T, RpcError>>,
+        work: Pin<&mut impl Future<Output = Result<T, RpcError>>>,
     ) -> Result<T, RpcError> {
         self.require_primary_for(op)?;
         // A node that has just started or woken sends nothing into a cut, so that the write can still
@@ -240,16 +241,14 @@ impl Node {
         if self.regions.silence.lock().any_led_at.is_none_or(|at| at.elapsed() >= MAX_SILENCE) {
             return Err(RpcError::Behind);
         }
-        let lost = async {
+        let lost = || async {
             while self.require_primary().is_ok() {
                 sleep(REPORT_PERIOD).await;
             }
         };
-        tokio::select! {
-            biased;
-            outcome = work => outcome,
-            () = lost => Err(RpcError::Lost),
-        }
+        let first_look =
+            if self.require_primary().is_ok() { REPORT_PERIOD } else { Duration::ZERO };
+        crate::routing::lost_if(work, first_look, lost).await
     }
 
     /// Fails unless the sets that hold `groups` have lately had leaders. The failure is final after a silence of `limit`.

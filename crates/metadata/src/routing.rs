@@ -1,14 +1,16 @@
 //! Calls from this node to the groups in the primary region.
 
+use std::future::pending;
+use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_consensus::RoleState;
 use tidewater_net::Peer;
 use tidewater_protocol::{Call, GroupId, HashMap, NodeId, RpcError};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::node::{Node, within};
+use crate::node::Node;
 
 /// A node that shows no sign of life for this long is given up. Its groups have replaced it by then.
 pub const MAX_SILENCE: Duration = Duration::from_millis(500);
@@ -94,19 +96,23 @@ impl Node {
         call: &C,
     ) -> Result<C::Reply, RpcError> {
         let peer = self.peer(node)?;
-        let deposed = async {
-            let limit = self.regions.least_round_trip() + DEPOSED_SILENCE;
+        let (limit, began) = (self.regions.least_round_trip() + DEPOSED_SILENCE, Instant::now());
+        let deposed = async || {
             peer.until_silent(limit).await;
-            match Box::pin(self.other_leader(group, node)).await {
+            match self.other_leader(group, node).await {
                 Some(_) => peer.until_silent(limit).await,
-                None => std::future::pending().await,
+                None => pending().await,
             }
         };
-        tokio::select! {
-            biased;
-            reply = self.call_node(node, call) => reply,
-            () = deposed => Err(RpcError::Lost),
-        }
+        let given_up = || async {
+            tokio::select! {
+                biased;
+                () = until_given_up(&peer, MAX_SILENCE, began) => {}
+                () = deposed() => {}
+            }
+        };
+        let reply = pin!(crate::epoch_gate::call(self, node, |clock| peer.call_with(call, clock)));
+        lost_if(reply, limit.min(MAX_SILENCE).saturating_sub(peer.silence()), given_up).await
     }
 
     /// The node that is most likely to lead `group`.
@@ -148,7 +154,7 @@ impl Node {
     pub async fn call_node<C: Call>(&self, node: NodeId, call: &C) -> Result<C::Reply, RpcError> {
         let peer = self.peer(node)?;
         let send = |clock| peer.call_with(call, clock);
-        unless_silent(&peer, MAX_SILENCE, crate::epoch_gate::call(self, node, send)).await
+        unless_silent(&peer, MAX_SILENCE, pin!(crate::epoch_gate::call(self, node, send))).await
     }
 
     /// The same, for a node that need not be in the map. It carries no clock, so no log entry may follow from it.
@@ -163,7 +169,7 @@ impl Node {
         call: &C,
         silence: Duration,
     ) -> Result<C::Reply, RpcError> {
-        unless_silent(&peer, silence, peer.call(call)).await
+        unless_silent(&peer, silence, pin!(peer.call(call))).await
     }
 
     /// Whom to try in place of a node that cannot be reached. Until the election the other voters would
@@ -194,11 +200,35 @@ impl Node {
 pub async fn unless_silent<R>(
     peer: &Peer,
     silence: Duration,
-    call: impl Future<Output = Result<R, RpcError>>,
+    call: Pin<&mut impl Future<Output = Result<R, RpcError>>>,
 ) -> Result<R, RpcError> {
+    let (began, first_look) = (Instant::now(), silence.saturating_sub(peer.silence()));
+    lost_if(call, first_look.min(MAX_WAIT), || until_given_up(peer, silence, began)).await
+}
+
+async fn until_given_up(peer: &Peer, silence: Duration, began: Instant) {
     tokio::select! {
         biased;
-        reply = within(MAX_WAIT, RpcError::Lost, call) => reply,
-        () = peer.until_silent(silence.max(2 * peer.round_trip())) => Err(RpcError::Lost),
+        () = sleep_until(began + MAX_WAIT) => {}
+        () = peer.until_silent(silence.max(2 * peer.round_trip())) => {}
+    }
+}
+
+/// Waits for `call`, unless it is `given_up`, which cannot happen before the `first_look`. Nearly all calls end sooner.
+/// They pay for one timer, and not for the timers of the watch or for the room that those take in every caller's future.
+pub async fn lost_if<R, F: Future<Output = ()>>(
+    mut call: Pin<&mut impl Future<Output = Result<R, RpcError>>>,
+    first_look: Duration,
+    given_up: impl FnOnce() -> F,
+) -> Result<R, RpcError> {
+    if !first_look.is_zero()
+        && let Ok(reply) = timeout(first_look, &mut call).await
+    {
+        return reply;
+    }
+    tokio::select! {
+        biased;
+        reply = call => reply,
+        () = Box::pin(given_up()) => Err(RpcError::Lost),
     }
 }

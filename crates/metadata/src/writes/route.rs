@@ -1,5 +1,7 @@
 //! The second stage of a write: passing it on, if another node leads its group.
 
+use std::pin::pin;
+
 use tidewater_net::Context;
 use tidewater_protocol::write::{Mutate, Outcome};
 use tidewater_protocol::{GroupId, RpcError};
@@ -15,7 +17,9 @@ pub async fn route(
     request: &Mutate,
 ) -> Result<Option<Outcome>, RpcError> {
     if !node.is_primary() {
-        node.with_primary(&request.op, to_primary(node, context, group, request)).await.map(Some)
+        node.with_primary(&request.op, pin!(to_primary(node, context, group, request)))
+            .await
+            .map(Some)
     } else if node.must_forward(context, group) {
         node.pace.admit(request.id.client);
         Box::pin(node.call_leader_or_successor(group, request)).await.map(Some)
