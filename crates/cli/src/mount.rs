@@ -43,9 +43,12 @@ pub struct Mount {
     /// Mount only this snapshot, read-only. The kernel caches all of it, so a warm program asks nobody
     #[arg(long, value_name = "NAME", conflicts_with = "metrics")]
     snapshot: Option<OsString>,
-    /// Let reads go by names, attributes and listings up to this old, such as 250ms. Writes never do, and a lock's grant empties the cache
+    /// Let a name that existed up to this long ago, such as 1s, still lead where it led, for writes too. New files, listings and opens stay current
     #[arg(long, value_name = "TIME", value_parser = cache_time, conflicts_with = "snapshot")]
     cache: Option<Duration>,
+    /// Keep absences, listings and opens for the time of --cache too. It is for data sets and software
+    #[arg(long, requires_all = ["cache", "read_only"])]
+    cache_all: bool,
     /// Refuse every change
     #[arg(long)]
     read_only: bool,
@@ -89,6 +92,7 @@ impl Mount {
             spool,
             snapshot,
             cache,
+            cache_all,
             read_only,
             no_exec,
             allow_other,
@@ -119,6 +123,7 @@ impl Mount {
             no_prefetch,
             local_locks: locks == Locks::Local,
             cache_time: cache.unwrap_or_default(),
+            caches_all: cache_all,
         };
         let stop = stop_signal()?;
         // Other users' unsaved files must not go with the terminal of whoever mounted.

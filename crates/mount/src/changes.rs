@@ -2,6 +2,7 @@
 
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Instant;
 
 use tidewater_client::DirId;
 
@@ -12,6 +13,19 @@ const COUNTERS: usize = 1 << 16;
 /// How many changes there had been at some moment.
 #[derive(Clone, Copy, Default)]
 pub struct Stamp(u64);
+
+/// When a question was sent.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub at: Instant,
+    pub stamp: Stamp,
+}
+
+impl Asked {
+    pub fn now(changes: &Changes) -> Asked {
+        Asked { at: Instant::now(), stamp: changes.stamp() }
+    }
+}
 
 /// What an answer is about.
 #[derive(Clone, PartialEq, Eq, Hash)]

@@ -2,7 +2,7 @@
 //!
 //! * The kernel is told to remember no name and no attribute, so it asks for every step of a path.
 //!   `scout` answers them all with one request to the cluster. The kernel does keep contents, which
-//!   never change. With `--cache` the mount keeps answers too: see `cache`.
+//!   never change. With `--cache` it keeps names that exist too: see `cache`.
 //! * A file that is open to write is a `draft`: its last saved version, with this machine's changes. The
 //!   rules in `close` say which calls save it as the next version.
 //! * `locks` exclude between processes and between mounts, and `procfs` is all that looks into other processes.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use tidewater_client::{Client, DirId, FsError, Listing, Name, Stat, Time};
 
+use crate::changes::Asked;
 use crate::draft::Draft;
 use crate::error::{Error, Result};
 use crate::inodes::{Place, number_of, stat_of};
@@ -26,6 +27,8 @@ pub struct Cursor {
     /// Acts for whoever opened the directory.
     pub client: Client,
     dir: DirId,
+    /// When the snapshot was asked for.
+    pub asked: Option<Asked>,
     /// The drafts that there were when the snapshot was taken.
     drafts: BTreeMap<Name, Arc<Draft>>,
     page: Option<Page>,
@@ -46,6 +49,7 @@ impl Cursor {
         Cursor {
             client,
             dir,
+            asked: None,
             drafts: BTreeMap::new(),
             page: None,
             ahead: None,

@@ -15,12 +15,11 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tidewater_client::{Client, Found, FsError, Name, Time, Timed, Trace};
+use tidewater_client::{Client, Found, FsError, Id, Name, Time, Timed, Trace};
 use tidewater_protocol::Entry;
 
-use crate::cache::Asked;
 use crate::caller::Caller;
-use crate::changes::Changes;
+use crate::changes::{Asked, Changes};
 use crate::inodes::Place;
 use crate::procfs::{Pid, SystemCall, WritingCall};
 
@@ -44,20 +43,11 @@ pub struct PathPrefetcher {
 
 /// The lookups that a thread's system call has yet to make, with their answers.
 pub struct Trail {
-    /// The call, and the client that acts for it. Nothing for one answer from the cache.
-    owner: Option<(Arc<SystemCall>, Client)>,
+    call: Arc<SystemCall>,
+    /// Acts for the caller.
+    client: Client,
     steps: VecDeque<(Place, Answer)>,
-    asked: Asked,
-}
-
-impl Trail {
-    pub fn recalled(place: &Place, answer: Answer, asked: Asked) -> Trail {
-        Trail { owner: None, steps: [(place.clone(), answer)].into(), asked }
-    }
-
-    pub fn is_recalled(&self) -> bool {
-        self.owner.is_none()
-    }
+    pub asked: Asked,
 }
 
 impl PathPrefetcher {
@@ -74,15 +64,39 @@ impl PathPrefetcher {
         self.trails.lock().retain(|_, trail| trail.asked.at.elapsed() < LIFETIME);
     }
 
-    /// Takes the caller's trail, if its lookup at `place` is the next step. The caller then acts with the groups that were
-    /// read for the first.
-    pub async fn resume(&self, caller: &Caller, place: &Place) -> Option<Trail> {
-        let trail = self.take(caller.thread)?;
-        let (own, client) = trail.owner.as_ref()?;
-        let goes_on = trail.steps.front().is_some_and(|(next, _)| next == place)
-            && self.call_of(caller).await.is_some_and(|call| call == *own)
-            && caller.go_on_with(client);
+    /// Takes the caller's trail, if its lookup at `place` is the next step, or a later one where the kernel `keeps_names`. The
+    /// caller then acts with the groups that were read for the first.
+    pub async fn resume(&self, caller: &Caller, place: &Place, keeps_names: bool) -> Option<Trail> {
+        let mut trail = self.take(caller.thread)?;
+        let skipped = trail.steps.iter().position(|(next, _)| next == place)?;
+        trail.steps.drain(..skipped);
+        let goes_on = (skipped == 0 || keeps_names)
+            && self.call_of(caller).await.is_some_and(|call| call == trail.call)
+            && caller.go_on_with(&trail.client);
         goes_on.then_some(trail)
+    }
+
+    /// Ends a thread's trail before the first step that does not `fit`.
+    pub fn cut(&self, thread: Pid, fits: impl Fn(&Place, &Answer, Asked) -> bool) {
+        let Some(mut trail) = self.take(thread) else { return };
+        let fitting = trail.steps.iter().take_while(|it| fits(&it.0, &it.1, trail.asked)).count();
+        trail.steps.truncate(fitting);
+        self.leave(thread, trail);
+    }
+
+    /// The call that a thread's trail is for, and its client, if the trace has been let into that directory.
+    pub fn passes(&self, thread: Pid, dir: Id) -> Option<(Arc<SystemCall>, Client)> {
+        let trails = self.trails.lock();
+        let trail = trails.get(&thread)?;
+        let (_, answer) = trail.steps.iter().find(|it| Id::Directory(it.0.dir) == dir)?;
+        let is_let_in = matches!(answer, Ok(_) | Err(FsError::NotFound));
+        is_let_in.then(|| (trail.call.clone(), trail.client.clone()))
+    }
+
+    fn leave(&self, thread: Pid, trail: Trail) {
+        if !trail.steps.is_empty() {
+            self.trails.lock().insert(thread, trail);
+        }
     }
 
     /// Answers a lookup from the `trail` that it has [resumed](Self::resume), or from a new one, unless it must be made alone.
@@ -92,7 +106,7 @@ impl PathPrefetcher {
         trail: Option<Trail>,
         place: &Place,
         changes: &Changes,
-    ) -> Option<(Answer, Asked)> {
+    ) -> Option<Answer> {
         let mut trail = match trail {
             Some(trail) => trail,
             None => Box::pin(self.trace(caller, place, Asked::now(changes))).await?,
@@ -102,10 +116,10 @@ impl PathPrefetcher {
         if changes.may_include(place, asked.stamp) {
             return None;
         }
-        if answer.is_ok() && !trail.steps.is_empty() {
-            self.trails.lock().insert(caller.thread, trail);
+        if answer.is_ok() {
+            self.leave(caller.thread, trail);
         }
-        Some((answer, asked))
+        Some(answer)
     }
 
     /// The system call that the caller is in, if that can be read now.
@@ -128,7 +142,7 @@ impl PathPrefetcher {
         let client = caller.client().with_timeout(TIMEOUT);
         let walks = in_time_order(routes.len(), |n| walk(&client, from, &routes[n])).await.ok()?;
         let steps = in_order(walks.into_iter().zip(routes.iter().map(Vec::len)));
-        Some(Trail { owner: Some((call, caller.client().clone())), steps, asked })
+        Some(Trail { call, client: caller.client().clone(), steps, asked })
     }
 }
 

@@ -71,20 +71,19 @@ impl Step {
         // Counting back errs early if the primary's clock has stood still since, as it does without a majority.
         let then = self.reckoned.get().map_or(then, |&it| it.max(then + CLOCK_ERROR).min(time));
         let then = self.changed_here.get().map_or(then, |time| then.min(time.previous()));
-        self.is_found_by(&client.at(then.max(self.as_of))).await
+        is_found_by(&self.hop, &client.at(then.max(self.as_of))).await
     }
+}
 
-    /// Whether the name leads there in that view.
-    pub async fn is_found_by(&self, client: &Client) -> Result<bool> {
-        let place = Place { dir: self.hop.dir, name: self.hop.name.clone() };
-        let found = client.lookup(&place).await;
-        Ok(match (found.map(|found| found.value), self.hop.to) {
-            (Ok(found), Passed::Directory(id)) => found.entry == Entry::Directory(id),
-            (Ok(found), Passed::Link(since)) => found.since == since,
-            (Err(tidewater_client::Error::FsError(no, _)), _) => no != FsError::NotFound,
-            (Err(error), _) => return Err(error.before_write().into()),
-        })
-    }
+/// Whether the name leads there in that view.
+pub async fn is_found_by(hop: &Hop, client: &Client) -> Result<bool> {
+    let found = client.lookup(&Place { dir: hop.dir, name: hop.name.clone() }).await;
+    Ok(match (found.map(|found| found.value), hop.to) {
+        (Ok(found), Passed::Directory(id)) => found.entry == Entry::Directory(id),
+        (Ok(found), Passed::Link(since)) => found.since == since,
+        (Err(tidewater_client::Error::FsError(no, _)), _) => no != FsError::NotFound,
+        (Err(error), _) => return Err(error.before_write().into()),
+    })
 }
 
 /// Notes that `steps` were taken in an outage.

@@ -18,6 +18,7 @@ use super::prefixes::Prefixes;
 use super::spool::KEEP_FOR;
 use super::upload::Turns;
 use super::{Draft, Room};
+use crate::cache::Cache;
 use crate::changes::Changes;
 use crate::close::Decision;
 use crate::ctimes::Ctimes;
@@ -52,6 +53,7 @@ pub struct DraftTable {
     pub endings: Arc<Endings>,
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
+    pub cache: Option<Cache>,
     pub ctimes: Ctimes,
     pub locks: Arc<Locks>,
     pub occupancies: Occupancies,
@@ -100,6 +102,7 @@ impl DraftTable {
         client: Client,
         room: Room,
         locks: Locks,
+        cache: Option<Cache>,
         processes: Arc<dyn Processes>,
     ) -> DraftTable {
         let (changes, stats) = (Arc::new(Changes::new()), Arc::new(Counters::default()));
@@ -115,6 +118,7 @@ impl DraftTable {
             outdated: Mutex::default(),
             inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
+            cache,
             ctimes: Ctimes::default(),
             locks: locks.into(),
             occupancies: Occupancies::default(),
@@ -245,7 +249,13 @@ impl DraftTable {
             self.forget_outdated(&mut outdated, place);
         }
         drop(outdated);
+        self.note_change(place);
+    }
+
+    /// The file at `place` has changed, other than by a call of the kernel's that names it.
+    pub fn note_change(&self, place: &Place) {
         self.changes.note(place);
+        self.cache.iter().for_each(|it| it.note_change(&self.inodes, place));
     }
 
     /// What appends create there from now on does not follow the bytes that a new file has lost.

@@ -14,8 +14,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::caller::Caller;
 use crate::draft::{Draft, Hold};
 use crate::error::Error;
+use crate::inodes::Ino;
 use crate::procfs::{Pid, Processes, Window, unless_in_exec};
 use crate::steps::Steps;
 
@@ -28,6 +30,7 @@ pub struct Detours {
 pub struct Detour {
     /// Those of the open.
     pub flags: i32,
+    from: Option<Ino>,
     pub to: Option<Hold>,
     /// The lookups of the first walk, if the primary could not be asked about them.
     pub unchecked: Steps,
@@ -45,14 +48,20 @@ impl Detours {
     }
 
     /// Returns the error that sends the thread on its way.
-    pub fn begin(&self, thread: Pid, flags: i32) -> Error {
-        self.begin_unchecked(thread, flags, Steps::new())
+    pub fn begin(&self, caller: &Caller, flags: i32) -> Error {
+        self.begin_unchecked(caller, flags, Steps::new())
     }
 
-    pub fn begin_unchecked(&self, thread: Pid, flags: i32, unchecked: Steps) -> Error {
-        let detour = Detour { flags, to: None, unchecked, began: Instant::now() };
-        self.by_thread.lock().insert(thread, detour);
+    pub fn begin_unchecked(&self, caller: &Caller, flags: i32, unchecked: Steps) -> Error {
+        let (from, began) = (caller.walked.end, Instant::now());
+        let detour = Detour { flags, from, to: None, unchecked, began };
+        self.by_thread.lock().insert(caller.thread, detour);
         Error::WALK_AGAIN
+    }
+
+    /// Where the thread's first walk has ended, if it is on a detour.
+    pub fn origin(&self, thread: Pid) -> Option<Option<Ino>> {
+        self.by_thread.lock().get(&thread).map(|it| it.from)
     }
 
     /// The flags of the thread's open, if it is on a detour, and the draft if that has been chosen.

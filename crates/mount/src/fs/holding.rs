@@ -1,4 +1,4 @@
-//! Calls that take hold of a directory or a file, and the writes that start from one, outside the primary or with a cache.
+//! Calls that take hold of a directory or a file, and the writes that start from one, outside the primary.
 //!
 //! A write from a working directory or a descriptor has no path left to check. So the path is checked when the
 //! directory is entered or opened. Where that cannot be done, its lookups are kept for the write to judge.
@@ -34,7 +34,7 @@ impl FileSystem {
     /// Checks the path of a `chdir`, for which the kernel asks whether the caller may search `ino`.
     pub async fn check_entering(&self, caller: &Caller, ino: Ino) -> Result<()> {
         let Id::Directory(dir) = self.inode(ino)?.stat.id else { return Ok(()) };
-        if !self.lookups_may_lag() {
+        if !self.writes_from_afar() {
             return Ok(());
         }
         let walked = match grip_of(caller).await {
@@ -62,7 +62,7 @@ impl FileSystem {
         let Ok(Attributes { ino, stat: Stat { id: Id::Directory(dir), .. }, .. }) = found else {
             return found;
         };
-        if !self.lookups_may_lag() {
+        if !self.writes_from_afar() {
             return found;
         }
         let may_be_last = |call: Option<Arc<SystemCall>>| {
@@ -95,7 +95,7 @@ impl FileSystem {
         end: (Ino, DirId),
         flags: i32,
     ) -> Result<()> {
-        if !self.lookups_may_lag() || caller.walked.steps.is_empty() {
+        if !self.writes_from_afar() || caller.walked.steps.is_empty() {
             return Ok(());
         }
         let seen = match caller.window() {
@@ -113,7 +113,7 @@ impl FileSystem {
     }
 
     pub(super) async fn note_opening(&self, caller: &Caller, handle: Handle, end: (Ino, DirId)) {
-        if self.lookups_may_lag() {
+        if self.writes_from_afar() {
             let steps = self.whole_path(caller, &caller.walked, end).await;
             self.openings.open(handle, self.process_of(caller.thread), end.0, steps);
         }
@@ -127,7 +127,7 @@ impl FileSystem {
         (ino, dir): (Ino, DirId),
     ) -> Result<()> {
         let (steps, _) = trace(&walked.steps, (ino, dir));
-        let checked = if walked.hops.is_empty() || !self.may_lag(walked) {
+        let checked = if walked.hops.is_empty() {
             Some(Ok(()))
         } else {
             let on_path = caller.client().with(Default::default()).after_hops(&walked.hops);
@@ -190,7 +190,7 @@ impl FileSystem {
     /// Ends a thread's walk, because it has made another request.
     pub fn take_walk(&self, thread: Pid) -> Walked {
         let walked = self.walks.take(thread);
-        if self.lookups_may_lag() && walked.end.is_some() {
+        if self.writes_from_afar() && walked.end.is_some() {
             self.past_walks.note(thread, &walked);
         }
         walked
@@ -198,7 +198,7 @@ impl FileSystem {
 
     /// Notes a rename by this mount, which is known to have come after the lookups so far.
     pub(super) fn note_own_move(&self, places: [&Place; 2], time: Time) {
-        if self.lookups_may_lag() {
+        if self.writes_from_afar() {
             self.openings.moved(places, time);
             self.doubts.moved(places, time);
             for open in self.files.all() {
@@ -209,7 +209,7 @@ impl FileSystem {
 
     /// Refuses a write in or to `ino` if it starts at a directory or a file that the caller came to by a stale path.
     pub async fn require_current_start(&self, caller: &Caller, ino: Ino) -> Result<()> {
-        if !self.lookups_may_lag() {
+        if !self.writes_from_afar() {
             return Ok(());
         }
         let steps = match self.end_of_walk(caller, ino)? {

@@ -72,7 +72,7 @@ impl Linking<'_> {
             Err(error) if error.is(FsError::NotFound) => return Err(Error::WALK_AGAIN),
             linked => linked?,
         };
-        fs.draft_table.changes.note(&from);
+        fs.draft_table.note_change(&from);
         let number = taken.into_inner();
         fs.draft_table.inodes.lock().get(ino)?.stat.is_linked |= number == own.inode();
         drafts.iter_mut().for_each(|it| it.note_link(number, &to, time));

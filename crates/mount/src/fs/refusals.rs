@@ -18,7 +18,7 @@ use crate::error::{Error, Result};
 use crate::inodes::{Ino, Place, number_of};
 use crate::procfs::{Action, Finding, WritingCall};
 use crate::scout::Trail;
-use crate::steps::{Step, trace};
+use crate::steps::{Step, is_found_by, trace};
 use crate::walks::Round;
 
 /// The errors of a lookup that say what the tree is like.
@@ -32,22 +32,17 @@ impl FileSystem {
         trail: Option<Trail>,
         (parent, place): (Ino, &Place),
     ) -> Result<Attributes> {
-        let call = match self.lookups_may_lag() {
-            true => self.scout.writing_call_of(caller).await,
-            false => None,
-        };
-        let is_recalled = trail.as_ref().is_some_and(Trail::is_recalled);
-        if call.is_none() && self.writes_from_afar() && !is_recalled && may_write(caller).await {
+        if !self.writes_from_afar() {
+            return self.find(caller, trail, parent, place.clone()).await;
+        }
+        let call = self.scout.writing_call_of(caller).await;
+        if call.is_none() && may_write(caller).await {
             return Box::pin(self.find_for_unseen(caller, (parent, place))).await;
         }
         let found = self.find(caller, trail, parent, place.clone()).await;
-        if let Some(call) = call
-            && (self.writes_from_afar() || self.walks.so_far(caller.thread).is_cached)
-        {
-            let call = self.half_of_link(caller, &call, (parent, place)).unwrap_or(call);
-            return Box::pin(self.confirm_refusal(caller, &call, (parent, place), found)).await;
-        }
-        found
+        let Some(call) = call else { return found };
+        let call = self.half_of_link(caller, &call, (parent, place)).unwrap_or(call);
+        Box::pin(self.confirm_refusal(caller, &call, (parent, place), found)).await
     }
 
     /// The call may as well be a read, so in an outage it goes on with what the region has.
@@ -220,7 +215,7 @@ impl FileSystem {
             let own = trace(&steps, end).0.into_iter().filter(|it| !is_here(it));
             let name = place.name.as_bytes();
             for step in own.skip_while(|it| !call.may_pass(it.hop.name.as_bytes(), name)) {
-                if !step.is_found_by(caller.client()).await? {
+                if !is_found_by(&step.hop, caller.client()).await? {
                     return Ok(false);
                 }
             }

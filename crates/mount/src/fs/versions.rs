@@ -48,14 +48,9 @@ impl FileSystem {
             return Ok(file);
         }
         let place = inode.place.as_ref().ok_or(Error::WALK_AGAIN)?;
-        let walk_again = || {
-            // The cache must not give the same answer again.
-            self.cache.iter().for_each(|_| self.draft_table.changes.note(place));
-            Error::WALK_AGAIN
-        };
         let found = match caller.client().lookup(place).await {
             // It is for the kernel's walk to find the name free, since an open may then create the file.
-            Err(error) if error.is(FsError::NotFound) => return Err(walk_again()),
+            Err(error) if error.is(FsError::NotFound) => return Err(Error::WALK_AGAIN),
             found => found?,
         };
         let stat = stat_of_found(&found);
@@ -63,14 +58,14 @@ impl FileSystem {
             Entry::File(file) if inode.is(&stat, Some(&file)) => {
                 let mut inodes = self.draft_table.inodes.lock();
                 let inode = inodes.get(ino)?;
-                // A lookup that a cached listing answers brings no entry for its own user.
-                let is_for_all = self.cache.is_none() || !is_redacted(&file);
+                // Other users come to this inode by its kept name, with no lookup to bring their own entry.
+                let is_for_all = inode.kept.is_none() || !is_redacted(&file);
                 if !is_for_all && inode.file.is_none() {
                     inode.stat.access = file.access;
                 }
                 Ok(if is_for_all { inode.learn_file(file).clone() } else { file.into() })
             }
-            _ => Err(walk_again()),
+            _ => Err(Error::WALK_AGAIN),
         }
     }
 

@@ -122,6 +122,7 @@ impl FileSystem {
         let longest = LONGEST_PAUSE.min(self.client.map().retention / LOOKS_IN_RETENTION);
         let mut due = Vec::new();
         for (ino, size) in sizes {
+            self.caching().inspect(|it| it.note_open(ino));
             let new = Watch { size, quiet_since: now, looked_at: Some(now), outdated: None };
             let watch = watches.entry(ino).or_insert(new);
             if watch.size != size {

@@ -27,7 +27,7 @@ use futures::future::BoxFuture;
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
 pub use real::Procfs;
 pub use shortage::Sight;
-pub use system_call::{Grip, SystemCall, Window};
+pub use system_call::{Grip, Purpose, SystemCall, Window};
 pub use writing_call::{Action, Finding, WritingCall};
 
 /// The id of a process or of a thread. It is 0 for a caller outside the mount's pid namespace.

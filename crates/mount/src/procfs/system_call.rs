@@ -110,6 +110,19 @@ pub enum Grip {
     Unseen,
 }
 
+/// What a system call is, as far as that decides what the kernel may keep of an answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// It shows the attributes of a path's end.
+    Stat,
+    /// It shows those of an open file.
+    Fstat,
+    Rename,
+    /// Any other that is known to walk a path.
+    Other,
+    Unknown,
+}
+
 /// A system call with its arguments.
 #[derive(PartialEq, Eq)]
 pub struct SystemCall {
@@ -148,6 +161,18 @@ impl SystemCall {
     pub fn starts_at(&self, name: &[u8]) -> bool {
         let last_name = self.paths.first().and_then(|it| it.rsplit(|&byte| byte == b'/').next());
         last_name == Some(name) && !self.follows_source()
+    }
+
+    /// Whether it is an open that the kernel passes on, if its last name is `name` and leads to a file.
+    pub fn will_open(&self, name: &[u8]) -> bool {
+        let ends_sooner = libc::O_PATH | libc::O_DIRECTORY | libc::O_EXCL;
+        open_flags(&self.registers).is_some_and(|it| it & ends_sooner == 0) && self.starts_at(name)
+    }
+
+    /// Whether it changes nothing, and cannot come back to a directory that it has gone through.
+    pub fn only_descends(&self) -> bool {
+        let mut names = self.paths.iter().flat_map(|path| path.split(|&byte| byte == b'/'));
+        self.action.is_none() && !names.any(|it| it == b"..")
     }
 
     /// Whether it is a link with `AT_SYMLINK_FOLLOW`.
@@ -266,6 +291,28 @@ impl Window {
             }
             _ if keeps_nothing_unchecked(&registers) => Grip::None,
             _ => Grip::Unseen,
+        }
+    }
+
+    pub async fn purpose(&self) -> Purpose {
+        use libc::*;
+        let registers = self.once_asleep().await.unwrap_or_default();
+        let by_flags = |position: usize| match registers.arguments[position] as i32 & AT_EMPTY_PATH
+        {
+            0 => Purpose::Stat,
+            _ => Purpose::Fstat,
+        };
+        #[allow(non_upper_case_globals)]
+        match registers.number {
+            Some(SYS_fstat) => Purpose::Fstat,
+            Some(SYS_newfstatat) => by_flags(3),
+            Some(SYS_statx) => by_flags(2),
+            #[cfg(target_arch = "x86_64")]
+            Some(SYS_stat | SYS_lstat) => Purpose::Stat,
+            Some(SYS_io_uring_enter) | None => Purpose::Unknown,
+            Some(call) if RENAMING_CALLS.contains(&call) => Purpose::Rename,
+            Some(_) if keeps_nothing_unchecked(&registers) => Purpose::Other,
+            Some(_) => Purpose::Unknown,
         }
     }
 

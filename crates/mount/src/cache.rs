@@ -1,0 +1,125 @@
+//! `mount --cache TIME`: the kernel keeps names that exist, with their attributes. `fs::caching` says which, and for how long.
+//!
+//! A name that existed up to `TIME` ago may still lead where it led. The mount keeps no answers of its own, so whatever
+//! reaches it is answered as by default. It never takes a name back: that needs the directory's lock, which a write holds
+//! while it waits for the cluster. It does take attributes back, which needs no lock.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use fuser::{INodeNo, Notifier};
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use tidewater_client::{DirId, Listing};
+
+use crate::changes::Asked;
+use crate::inodes::{Ino, Inodes, Place};
+
+/// The kernel counts a lifetime from its receipt, in ticks. It is taken to keep a name for this much longer. A guess,
+/// and no promise rests on it.
+const RECEIPT_SLACK: Duration = Duration::from_millis(100);
+
+/// How many rows of listings `--cache-all` keeps, which is some 48 MB. A guess.
+const MAX_ROWS: u64 = 300_000;
+
+pub struct Cache {
+    pub time: Duration,
+    /// Whether the kernel checks permissions, as it must if callers differ: it does not ask on the way to a name that it keeps.
+    pub kernel_checks: bool,
+    /// The first pages of listings. Only `--cache-all` has any. The kernel's own cache of a listing is shared by all who
+    /// have the directory open, and could move one of them to another instant's rows halfway.
+    pages: Option<quick_cache::sync::Cache<DirId, (Asked, Arc<Listing>), Rows>>,
+    /// Set once it is mounted.
+    pub kernel: OnceLock<Notifier>,
+}
+
+/// That the kernel has been told to keep an inode's name.
+#[derive(Clone, Copy)]
+pub struct Kept {
+    pub until: Instant,
+    /// Whether it may have been told to keep a file's attributes too.
+    pub has_attributes: bool,
+    /// Whether this mount has changed the file since, by a call that the kernel did not pass through this name.
+    pub is_outdated: bool,
+}
+
+#[derive(Clone)]
+struct Rows;
+
+impl Weighter<DirId, (Asked, Arc<Listing>)> for Rows {
+    fn weight(&self, _: &DirId, (_, page): &(Asked, Arc<Listing>)) -> u64 {
+        page.entries.len() as u64 + 4
+    }
+}
+
+impl Kept {
+    pub fn time_left(&self) -> Duration {
+        self.until.saturating_duration_since(Instant::now())
+    }
+
+    pub fn may_be_in_use(&self) -> bool {
+        Instant::now() < self.until + RECEIPT_SLACK
+    }
+}
+
+impl Cache {
+    /// Nothing for a `time` of zero.
+    pub fn new(time: Duration, keeps_all: bool, kernel_checks: bool) -> Option<Cache> {
+        let pages = || quick_cache::sync::Cache::with_weighter(1 << 14, MAX_ROWS, Rows);
+        let pages = keeps_all.then(pages);
+        (!time.is_zero()).then(|| Cache { time, kernel_checks, pages, kernel: OnceLock::new() })
+    }
+
+    /// Whether absences, listings and opens may be old too.
+    pub fn keeps_all(&self) -> bool {
+        self.pages.is_some()
+    }
+
+    /// For how much longer an answer may be kept. Its age counts from when it was `asked` for, so a slow one lives shorter.
+    pub fn time_left(&self, asked: Asked) -> Duration {
+        self.time.saturating_sub(asked.at.elapsed())
+    }
+
+    pub fn page_of(&self, dir: DirId) -> Option<(Asked, Arc<Listing>)> {
+        self.pages.as_ref()?.get(&dir).filter(|it| !self.time_left(it.0).is_zero())
+    }
+
+    pub fn keep_page(&self, asked: Asked, page: &Listing) {
+        // The later pages are read at the first one's instant, which may have been pruned by then.
+        if let Some(pages) = self.pages.as_ref().filter(|_| !page.more) {
+            pages.insert(page.dir, (asked, page.clone().into()));
+        }
+    }
+
+    /// Has the kernel ask before it next shows or checks the attributes of `ino`, and discard those that are on their way.
+    pub fn expire_attributes(&self, ino: Ino) {
+        // A negative offset drops no page, so this waits for nothing. It fails if the kernel has forgotten the inode.
+        self.kernel.get().inspect(|kernel| _ = kernel.inval_inode(INodeNo(ino), -1, 0));
+    }
+
+    /// Like [`Cache::expire_attributes`] for a file, if that is needed, after a `change` of what is kept of it.
+    pub fn take_back(&self, inodes: &Mutex<Inodes>, ino: Ino, change: fn(&mut Option<Kept>)) {
+        let had_attributes = inodes.lock().get(ino).is_ok_and(|inode| {
+            let had = inode.kept.as_mut().is_some_and(|it| std::mem::take(&mut it.has_attributes));
+            change(&mut inode.kept);
+            had
+        });
+        if had_attributes {
+            self.expire_attributes(ino);
+        }
+    }
+
+    /// This mount has saved or linked the file at `place`. The kernel knows of neither, nor that its directory has changed.
+    pub fn note_change(&self, inodes: &Mutex<Inodes>, place: &Place) {
+        let (file, directories) = {
+            let inodes = inodes.lock();
+            (inodes.number_at(place), inodes.of_directory(place.dir).to_vec())
+        };
+        if let Some(file) = file {
+            self.take_back(inodes, file, |kept| {
+                kept.iter_mut().for_each(|it| it.is_outdated = true)
+            });
+        }
+        directories.into_iter().for_each(|it| self.expire_attributes(it));
+    }
+}
