@@ -15,4 +15,4 @@ A caller that the mount may not trace can still be refused by a cached answer.
 **Why that breaks no promise.** It takes `--cache`, which is off by default. Under it R7 promises that a write goes where its path leads in the primary or fails, and the reason for this failure was true within the cache's time (R6, E3).
 Such a caller's write cannot be told from its reads, so the only other way is to give it no cache.
 
-**Tests.** `1930-cache-refuses-a-write-with-a-stale-enotdir.py` and `1930-cache-lets-a-write-follow-dot-dot-to-an-old-parent.py`.
+**Since then** `--cache` has been given [a weaker contract](../mount-kernel-cache.md), under which both answers are allowed. Its two scripts went with the old one.

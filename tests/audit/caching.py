@@ -1,4 +1,4 @@
-"""Mounts with `--cache`, whose reads may be that old, and whose writes may not."""
+"""Mounts with `--cache`, where a name may lead where it led that long ago, and with `--cache-all`."""
 
 import os
 import time
@@ -42,13 +42,13 @@ def guarded(r: Round) -> None:
 
 
 def misled(r: Round) -> None:
-    """As `overtaken`, by a mount that has just looked at every name."""
+    """As `overtaken`, by a mount that had looked at every name, once the time of its cache is over."""
     mover, (client,) = r.set_up(*OVERTAKEN), r.processes(1)
     arrived(client, "taken")
     for path in [*OVERTAKEN[1], "d", "d/f"]:
         client.attempt("describe", client.local(path)), client.attempt("listdir", client.local(os.path.dirname(path)))
     change, write = r.random.choice(overtakings(r, mover, client))
-    need(change()), write()
+    need(change()), time.sleep(CACHE_SECONDS + 0.5), write()
     r.commands("east")[0].tree()
 
 
@@ -69,11 +69,27 @@ def shadowed(r: Round) -> None:
         need(step(owner)), step(stranger)
 
 
-BORROWED = "race race crowd published published emptied counter locked_read".split()
+def shelved(r: Round) -> None:
+    """Readers on a read-only mount that keeps everything look at names that another mount keeps changing."""
+    writer, readers = r.set_up(["d"], ["d/f"]), [r.process(r.world.shelf_mount) for _ in range(2)]
+    for reader in readers:
+        reader.marks = {"keeps_all": True}
+
+    def step(client: Process) -> dict:
+        path, other = r.random.sample(["d/f", "d/g"], 2)
+        if client is writer:
+            return client.rename(path, other) if r.random.random() < 0.5 else client.replace(path, r.piece(60_000))
+        return client.list("d") if r.random.random() < 0.3 else r.random.choice([client.read, client.stat])(path)
+
+    r.together([writer, *readers], step, 8, 1)
+
+
+# In these the directories on each path stay where they are.
+BORROWED = "race race crowd counter locked_read".split()
 
 
 @story
 def kept(r: Round) -> None:
     """Plays another round, with its first processes on the mounts that cache."""
     r.mounts = r.random.sample(r.world.stale_mounts, len(r.world.stale_mounts)) + r.mounts
-    r.random.choice([guarded, guarded, misled, misled, shadowed, *map(KINDS.get, BORROWED)])(r)
+    r.random.choice([guarded, guarded, misled, misled, shadowed, shelved, *map(KINDS.get, BORROWED)])(r)

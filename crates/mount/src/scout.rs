@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tidewater_client::{Client, Found, FsError, Id, Name, Time, Timed, Trace};
+use tidewater_client::{Client, DirId, Found, FsError, Id, Name, Time, Timed, Trace};
 use tidewater_protocol::Entry;
 
 use crate::caller::Caller;
@@ -48,6 +48,8 @@ pub struct Trail {
     client: Client,
     steps: VecDeque<(Place, Answer)>,
     pub asked: Asked,
+    /// Whether the region has caught up with the primary during the call. Its one step is then out of date.
+    pub has_caught_up: bool,
 }
 
 impl PathPrefetcher {
@@ -91,6 +93,21 @@ impl PathPrefetcher {
         let (_, answer) = trail.steps.iter().find(|it| Id::Directory(it.0.dir) == dir)?;
         let is_let_in = matches!(answer, Ok(_) | Err(FsError::NotFound));
         is_let_in.then(|| (trail.call.clone(), trail.client.clone()))
+    }
+
+    /// Whether all that is left of a thread's trail is a name that is free in `dir`.
+    pub fn ends_with_absence(&self, thread: Pid, dir: DirId) -> bool {
+        let is_absence = |(place, answer): &(Place, Answer)| {
+            place.dir == dir && matches!(answer, Err(FsError::NotFound))
+        };
+        self.trails.lock().get(&thread).is_some_and(|it| it.steps.iter().all(is_absence))
+    }
+
+    pub fn note_caught_up(&self, thread: Pid, now: Asked) {
+        self.trails
+            .lock()
+            .entry(thread)
+            .and_modify(|it| (it.has_caught_up, it.asked) = (true, now));
     }
 
     fn leave(&self, thread: Pid, trail: Trail) {
@@ -142,7 +159,7 @@ impl PathPrefetcher {
         let client = caller.client().with_timeout(TIMEOUT);
         let walks = in_time_order(routes.len(), |n| walk(&client, from, &routes[n])).await.ok()?;
         let steps = in_order(walks.into_iter().zip(routes.iter().map(Vec::len)));
-        Some(Trail { call, client: caller.client().clone(), steps, asked })
+        Some(Trail { call, client: caller.client().clone(), steps, asked, has_caught_up: false })
     }
 }
 

@@ -39,10 +39,18 @@ impl FileSystem {
         if call.is_none() && may_write(caller).await {
             return Box::pin(self.find_for_unseen(caller, (parent, place))).await;
         }
-        let found = self.find(caller, trail, parent, place.clone()).await;
+        let has_caught_up = trail.as_ref().is_some_and(|it| it.has_caught_up);
+        let known = self.draft_table.inodes.lock().directory_at(place);
+        let found =
+            self.find(caller, trail.filter(|_| !has_caught_up), parent, place.clone()).await;
         let Some(call) = call else { return found };
+        if has_caught_up {
+            self.walks.note_caught_up(caller.thread);
+        } else if let Some(found) = found.ok().filter(|it| Some(it.ino) == known) {
+            Box::pin(self.prepare_create(caller, &call, found)).await;
+        }
         let call = self.half_of_link(caller, &call, (parent, place)).unwrap_or(call);
-        Box::pin(self.confirm_refusal(caller, &call, (parent, place), found)).await
+        Box::pin(self.confirm_refusal(caller, (&call, has_caught_up), (parent, place), found)).await
     }
 
     /// The call may as well be a read, so in an outage it goes on with what the region has.
@@ -81,11 +89,11 @@ impl FileSystem {
         fitting.next().filter(|_| fitting.next().is_none())
     }
 
-    /// The answer to a lookup of `call` that has `found` this at `place` in the region.
+    /// The answer to a lookup of `call` that has `found` this at `place` in the region, which may have caught up for it.
     async fn confirm_refusal(
         &self,
         caller: &Caller,
-        call: &WritingCall,
+        (call, has_caught_up): (&WritingCall, bool),
         (parent, place): (Ino, &Place),
         found: Result<Attributes>,
     ) -> Result<Attributes> {
@@ -102,6 +110,7 @@ impl FileSystem {
             return found;
         }
         let caught_up = match goes_on_in_outage(call.action, &found) {
+            _ if has_caught_up => Ok(()),
             true => {
                 match self.draft_table.unless_out_of_reach(place.dir, self.client.catch_up()).await
                 {

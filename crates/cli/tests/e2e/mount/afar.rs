@@ -61,6 +61,17 @@ fn each_call_takes_its_number_of_round_trips() {
     );
 }
 
+/// The kernel keeps a directory locked during a create, so none of them may be waiting for the primary by then.
+#[test]
+fn creates_in_one_directory_wait_side_by_side() {
+    run(
+        &far_machine(""),
+        r#"
+        check_trips({"together(*[lambda n=n: write(f'{d}/e/{n}', b'x') for n in range(6)])": 2}, TRIP)
+        "#,
+    );
+}
+
 #[test]
 fn a_write_whose_path_cannot_be_seen_takes_one_more_trip() {
     run(

@@ -18,6 +18,17 @@ def polled(*paths: str):
     yield
     os.kill(pid, signal.SIGKILL), join(pid, -signal.SIGKILL)
 
+@contextlib.contextmanager
+def stopped(pid: int):
+    """A call that reached the mount meanwhile would hang."""
+    os.kill(pid, signal.SIGSTOP)
+    eventually(lambda: all(b") T " in read(f"/proc/{pid}/task/{it}/stat") for it in os.listdir(f"/proc/{pid}/task")))
+    try:
+        signal.alarm(30)
+        yield
+    finally:
+        signal.alarm(0), os.kill(pid, signal.SIGCONT)
+
 def user(uid: int) -> Process:
     process = Process()
     process(f"os.setgroups([]); os.setgid({uid}); os.setuid({uid})")
@@ -31,33 +42,113 @@ fn check(other: &str, script: &str) {
     }
 }
 
-#[test]
-fn warm_reads_ask_no_node_and_a_listing_answers_for_its_files() {
-    let machine = Machine::up(ONE_REGION, &["a --cache 1h", "b"]);
-    let script = r#"
-        os.makedirs("b/d/sub"), os.symlink("0", "b/d/link"), os.mkfifo("b/d/pipe")
-        [write(f"b/d/{number}", b"x" * number) for number in range(60)]
-        def look(top: str) -> list:
-            found = [(it.name, it.inode(), it.is_dir(), os.lstat(it.path)) for it in os.scandir(f"{top}/d")]
-            return [(*it[:3], it[3][:2], it[3][3:], it[3].st_ctime_ns) for it in found], read(f"{top}/d/7"), exists(f"{top}/d/no")
-        os.makedirs("b/e"), write("b/e/f", b"abc")
-        wanted = look("b")
-        assert [look("a"), look("a")] == [wanted] * 2
-        fd = os.open("a/e", os.O_RDONLY)
-        assert os.listdir(fd) == ["f"]
-        [os.kill(it["pid"], signal.SIGKILL) for it in nodes()]
-        assert look("a") == wanted
-        assert os.stat("f", dir_fd=fd).st_size == 3
-        os.kill(mount, signal.SIGKILL)
-        eventually(lambda: subprocess.run(["stat", "-f", "a"], capture_output=True).returncode)
-        # The kernel has been lent nothing by which it could resolve a write's path.
-        try:
-            raise AssertionError(os.stat("f", dir_fd=fd))
-        except OSError as error:
-            assert error.errno == errno.ENOTCONN, error
-    "#;
+/// Runs with `mount` as the id of `a`'s process.
+fn check_with_id(own: &str, script: &str) {
+    let machine = Machine::up(ONE_REGION, &[own, "b"]);
     let mount = machine.mounts[0].process.id();
     machine.python_with(HELPERS, &format!("\n        mount = {mount}{script}"));
+}
+
+#[test]
+fn the_kernel_answers_a_warm_stat_by_itself_and_a_listing_warms_its_files() {
+    let script = r#"
+        os.makedirs("b/d/e/sub"), os.symlink("0", "b/d/e/link"), os.chmod("b/d", 0o750)
+        [write(f"b/d/e/{number}", b"x" * number) for number in range(1500)]
+        show = lambda it: (it[:2], it[3:], it.st_ctime_ns)
+        listing = lambda top: [(it.name, it.inode(), it.is_dir()) for it in os.scandir(f"{top}/d/e")]
+        stats = lambda top, *names: [show(os.lstat(f"{top}/d/e/{it}")) for it in names]
+        wanted = stats("b", "sub", *range(1500))
+        [stats("a", "sub") for _ in range(3)]
+        assert listing("a") == listing("b") and stats("a", "link") == stats("b", "link")
+        with stopped(mount):
+            assert stats("a", "sub", *range(1500)) == wanted
+    "#;
+    check_with_id("a --cache 1h", script);
+}
+
+#[test]
+fn absences_listings_links_and_opens_are_current() {
+    let script = r#"
+        os.mkdir("b/d")
+        for n in range(20):
+            assert not exists(f"a/d/new{n}")
+            write(f"b/d/new{n}", b"x")
+            assert exists(f"a/d/new{n}") and f"new{n}" in os.listdir("a/d")
+            write("b/d/tmp", bytes([n]) * 2000), os.rename("b/d/tmp", "b/d/latest")
+            assert read("a/d/latest") == bytes([n]) * 2000 and os.stat("a/d/latest")[:2] == os.stat("b/d/latest")[:2]
+            os.symlink(f"new{n}", "b/d/tmp"), os.rename("b/d/tmp", "b/d/link")
+            assert os.readlink("a/d/link") == f"new{n}"
+            with open("b/d/log", "ab") as log:
+                log.write(b"x")
+            assert len(read("a/d/log")) == n + 1
+            os.chmod(f"b/d/new{n}", 0o600)
+            with open(f"a/d/new{n}") as file:
+                assert os.fstat(file.fileno()).st_mode & 0o777 == 0o600
+        # None of these calls ends in a request that would tell the mount so.
+        def fail_to_create() -> None:
+            with raises(errno.EEXIST):
+                create("a/d/f", os.O_EXCL)
+        def fail_to_open() -> None:
+            os.stat("a/d/gone"), os.unlink("b/d/gone")
+            with raises(errno.ENOENT):
+                read("a/d/gone")
+        for n, earlier in enumerate([lambda: None, lambda: os.open("a/d/f", os.O_PATH), fail_to_create, fail_to_open]):
+            write("b/d/gone", b""), write("a/d/f", b"old"), os.stat("a/d/f"), earlier()
+            write("b/d/f", b"new %d" % n)
+            assert read("a/d/f") == b"new %d" % n, n
+        os.stat("a/d/f"), os.unlink("b/d/f"), write("a/d/f", b"made anew")
+        os.stat("a/d/f"), write("b/d/f", b"theirs"), os.truncate("a/d/f", 3)
+        assert read("b/d/f") == b"the" and os.stat("a/d/f").st_size == 3
+    "#;
+    check("b", script);
+}
+
+#[test]
+fn an_open_file_keeps_its_version_and_shows_appends() {
+    let script = r#"
+        write("b/f", b"1"), os.stat("a/f")
+        fd = os.open("a/f", os.O_RDONLY)
+        for top, byte in ("b", b"2"), ("a", b"3"), ("a", b"4"), ("b", b"5"):
+            os.read(fd, 10), os.fstat(fd)
+            with open(f"{top}/f", "ab") as file:
+                file.write(byte)
+            if top == "b":
+                eventually(lambda: os.fstat(fd).st_size == int(byte))
+            assert os.read(fd, 10) == byte, byte
+        write("b/g", b"old"), os.stat("a/g")
+        fd = os.open("a/g", os.O_RDONLY)
+        write("b/g", b"rewritten")
+        assert read(f"/proc/self/fd/{fd}") == b"old" and read("a/g") == b"rewritten" and os.read(fd, 10) == b"old"
+    "#;
+    check("b", script);
+}
+
+/// The kernel then asks for attributes in the middle of each walk, and of an `exec`.
+#[test]
+fn all_works_when_every_lifetime_has_run_out() {
+    let script = r#"
+        os.makedirs("a/d/e"), shutil.copy("/bin/sh", "a/d/e/sh"), write("a/d/e/job", b'#!a/d/e/sh\nexit 7')
+        os.chmod("a/d/e/job", 0o755)
+        for _ in range(5):
+            assert subprocess.run(["a/d/e/job"], timeout=60).returncode == 7
+            subprocess.run("echo 1 > f; echo 2 >> f; mv f ../g; cat ../g > h; rm ../g", shell=True, cwd="a/d/e", check=True)
+            assert read("a/d/e/h") == b"1\n2\n"
+    "#;
+    Machine::up(ONE_REGION, &["a --cache 1ms"]).python_with(HELPERS, script);
+}
+
+#[test]
+fn a_read_only_mount_can_keep_absences_listings_and_opens() {
+    let script = r#"
+        os.makedirs("b/d/sub"), write("b/d/f", b"abc")
+        look = lambda: (os.listdir("a/d"), read("a/d/f"), exists("a/d/no"), os.stat("a/d/f").st_size)
+        assert [look() for _ in range(3)] == [(["f", "sub"], b"abc", False, 3)] * 3
+        with stopped(mount):
+            assert not exists("a/d/no")
+        [os.kill(it["pid"], signal.SIGKILL) for it in nodes()]
+        assert look() == (["f", "sub"], b"abc", False, 3)
+    "#;
+    check_with_id("a --read-only --cache 1h --cache-all", script);
 }
 
 #[test]
@@ -71,10 +162,13 @@ fn no_read_is_older_than_the_time() {
             with polled("a/d/f", "a/d/g"):
                 look("a")
                 subprocess.run(change, shell=True, cwd="b", check=True)
-                time.sleep(0.3)
-                assert look("a") == look("b"), change
+            # The time counts from the kernel's receipt, which the poller may have put off, and in ticks of up to 10 ms.
+            time.sleep(0.32)
+            assert look("a") == look("b"), change
     "#;
-    Machine::up(ONE_REGION, &["a --cache 300ms", "b"]).python_with(HELPERS, script);
+    for own in ["a --cache 300ms", "a --cache 300ms --read-only --cache-all"] {
+        Machine::up(ONE_REGION, &[own, "b"]).python_with(HELPERS, script);
+    }
 }
 
 #[test]
@@ -85,7 +179,7 @@ fn a_mount_sees_its_own_changes_at_once() {
             stats = [exists(it) and (os.stat(it)[:2], os.stat(it)[3:7], os.stat(it).st_mtime_ns) for it in paths]
             return stats, [os.listdir(it) if os.path.isdir(it) else read(it) for it in paths if exists(it)]
         changes = "mkdir d, echo 1 > d/f, echo 22 > d/f, echo 3 >> d/f, chmod 600 d/f, touch -d 2001-01-01 d/f d, truncate -s 1 d/f"
-        for change in f"{changes}, mv d/f d/g, ln -s g d/f, echo 4 > d/t; mv d/t d/g, mv d e, rm e/g, rm -r e".split(", "):
+        for change in f"{changes}, ln d/f d/g, chmod 640 d/g, rm d/g, mv d/f d/g, ln -s g d/f, echo 4 > d/t; mv d/t d/g, mv d e, rm e/g, rm -r e".split(", "):
             look("a"), look("a")
             subprocess.run(change, shell=True, cwd="a", check=True)
             assert look("a") == look("b"), (change, look("a"), look("b"))
@@ -99,13 +193,11 @@ const STALE_PATHS: &str = r#"
             lambda: os.unlink("a/stage/f"), lambda: os.rename("a/stage/f", "a/taken"), lambda: os.rename("a/x", "a/stage/f"),
             lambda: write("a/stage/f", b"wrong"), lambda: write("a/stage/new", b"wrong"), lambda: os.truncate("a/stage/f", 1),
             lambda: os.close(create("a/stage/new", os.O_EXCL)), lambda: os.mkdir("a/stage/new"), lambda: os.rmdir("a/stage/sub"),
-            lambda: os.chmod("a/stage/f", 0), lambda: os.chmod("a/stage", 0), lambda: os.setxattr("a/stage/f", "user.k", b"v"),
-            shell("echo wrong >> a/stage/f"), shell("rm -r a/stage"), shell("cd a/stage && rm f"), shell("mv a/x a/stage/"),
-            shell("cp a/x a/stage/"), lambda: shutil.rmtree("a/stage"),
+            shell("echo wrong >> a/stage/f"),
         ]
         look = lambda: [(it, os.stat(it).st_ctime_ns, os.stat(it).st_mode) for it in ("b/pub", "b/pub/f", "b/pub/sub")]
         for number, stale_write in enumerate(writes):
-            os.makedirs("a/stage/sub"), write("a/stage/f", b"right"), write("a/x", b"wrong")
+            os.mkdir("a/stage"), os.mkdir("a/stage/sub"), write("a/stage/f", b"right"), write("a/x", b"wrong")
             with polled("a/stage/f", "a/stage/new", "a/stage/sub"):
                 os.rename("b/stage", "b/pub")
                 before = look()
@@ -113,52 +205,24 @@ const STALE_PATHS: &str = r#"
                 with contextlib.suppress(OSError):
                     stale_write()
             assert look() == before and read("b/pub/f") == b"right", number
-            shutil.rmtree("b/pub"), os.mkdir("a/lock"), os.rmdir("a/lock")
+            shutil.rmtree("b/pub")
 "#;
 
 #[test]
-fn no_write_goes_by_a_stale_path() {
+fn no_write_of_a_name_or_of_bytes_goes_by_a_whole_path_that_is_stale() {
     check("b", STALE_PATHS);
 }
 
 #[test]
-fn nor_back_up_from_a_stale_directory() {
+fn a_rename_does_not_take_a_stale_name_along() {
     let script = r#"
-        def after_entering(_: str) -> None:
-            Process()("os.chdir('a/d/..'); os.unlink('f')")
-        os.symlink("d/..", "a/link")
-        for stale_write in [
-            os.unlink, lambda path: write(path, b""), lambda path: write(path + "2", b""), lambda path: create(path + "2", 0),
-            lambda path: os.chmod(path, 0), lambda _: os.unlink("a/link/f"), after_entering,
-        ]:
-            os.mkdir("a/d"), write("a/f", b"right")
-            with polled("a/d/../f"):
-                os.rmdir("b/d")
-                with raises(errno.ENOENT):
-                    stale_write("a/d/../f")
-            assert os.listdir("b") == ["f", "link"] and read("b/f") == b"right"
+        os.mkdir("b/d"), write("b/f", b"old")
+        [(os.stat("a/d"), os.stat("a/f")) for _ in range(3)]
+        os.rename("b/d", "b/moved"), os.mkdir("b/d"), write("b/d/x", b""), write("b/f", b"longer")
+        os.rename("a/d", "a/e"), os.rename("a/f", "a/g")
+        assert os.listdir("a/e") == ["x"] and os.stat("a/g").st_size == 6
     "#;
     check("b", script);
-}
-
-#[test]
-fn a_rename_whose_kept_source_has_gone_does_not_blame_its_target() {
-    let script = r#"
-        def without_replacing(source: str, target: str) -> None:
-            assert ctypes.CDLL(None, use_errno=True).renameat2(-100, source.encode(), -100, target.encode(), 1) < 0
-            raise OSError(ctypes.get_errno(), target)
-        os.mkdir("b/in"), os.mkdir("b/out")
-        for name, new_name, make, rename in [
-            ("p", "q", os.mkdir, os.rename), ("r", "r", os.mkdir, os.rename),
-            ("s", "t", os.mknod, without_replacing), ("u", "u", os.mknod, without_replacing),
-        ]:
-            write(f"a/in/{name}", b"")
-            with polled(f"a/in/{name}"):
-                os.unlink(f"b/in/{name}"), make(f"b/out/{new_name}")
-                with raises(errno.ENOENT):
-                    rename(f"a/in/{name}", f"a/out/{new_name}")
-    "#;
-    Machine::up(ONE_REGION, &["a --cache 1h", "b"]).python_with(HELPERS, script);
 }
 
 #[test]
@@ -218,18 +282,17 @@ fn every_kind_of_lock_shows_what_its_last_holder_left() {
         ]
         def add(top: str, lock) -> None:
             with lock(f"{top}/lock"):
-                count = os.stat(f"{top}/counter").st_size
-                assert len(read(f"{top}/counter")) == len(read(f"{top}/sub/copy")) == count and exists(f"{top}/{count}")
+                count = len(read(f"{top}/counter"))
+                assert len(read(f"{top}/sub/copy")) == count and exists(f"{top}/{count}")
                 assert not exists(f"{top}/{count + 2}") and str(count) in os.listdir(top)
                 write(f"{top}/counter", bytes(count + 1)), os.rename(f"{top}/{count}", f"{top}/{count + 1}")
-                os.rename(f"{top}/sub", f"{top}/t"), os.rename(f"{top}/spare", f"{top}/sub"), os.rename(f"{top}/t", f"{top}/spare")
                 write(f"{top}/sub/copy", bytes(count + 1))
         def warm(top: str) -> str:
             time.sleep(0.3)
             [exists(f"{top}/{it}") for it in ("counter", "sub/copy") * 3]
             return top
         for number, lock in enumerate(kinds):
-            os.makedirs(f"a/{number}/sub"), os.mkdir(f"a/{number}/spare")
+            os.makedirs(f"a/{number}/sub")
             [write(f"a/{number}/{it}", b"") for it in ("counter", "sub/copy", "0", "lock-file")]
             [add(warm(f"{mount}/{number}"), lock) for mount in "ab" * 2]
             with polled(*[f"{it}/{number}/{name}" for it in "ab" for name in ("counter", "20")]):
@@ -262,6 +325,11 @@ fn nobody_gets_past_a_closed_directory_by_what_another_has_cached() {
             with raises(errno.EACCES):
                 bob("read('a/open/private')")
             assert alice("read('a/open/private')") == bob("read('a/open/f')") == b"secret"
+        os.chmod("b/open/f", 0o600)
+        with raises(errno.EACCES):
+            bob("read('a/open/f')")
+        os.chmod("b/open/private", 0o644)
+        assert bob("read('a/open/private')") == b"secret"
         alice("os.rename('a/open/f', 'a/closed/g')"), is_refused("a/closed/g")
         warm("a/open/sub/f"), alice("os.rename('a/open/sub', 'a/closed/moved')"), is_refused("a/closed/moved/f")
         time.sleep(0.3), warm(*paths[4:]), alice("os.chmod('a/later', 0o750)"), is_refused(*paths[4:])

@@ -1,0 +1,59 @@
+//! Lets creates from outside the primary wait for it side by side.
+//!
+//! A create must know that its path holds in the primary, and that its name is free there. Linux keeps the directory locked
+//! from the name's lookup to the end of the create, so creates that ask then take turns, at a round trip each. The lookup of
+//! the directory itself comes earlier in the same system call, and without that lock. So the region catches up there.
+//! That still falls between the open's call and its return, which is all that the check needs.
+//!
+//! The first lookup of a directory is left alone. The kernel has the directory above locked for that, and has all others who
+//! want the name wait for it.
+
+use futures::future::join;
+use tidewater_client::{DirId, Id};
+
+use super::FileSystem;
+use super::files::is_database;
+use crate::attributes::Attributes;
+use crate::caller::Caller;
+use crate::changes::Asked;
+use crate::procfs::{Action, WritingCall};
+
+impl FileSystem {
+    /// Follows a lookup that has `found` this again for `call`. If that is the directory in which the call is about to create a
+    /// file, this does the waiting, and notes that on the caller's trail.
+    pub(super) async fn prepare_create(
+        &self,
+        caller: &Caller,
+        call: &WritingCall,
+        found: Attributes,
+    ) {
+        let (Action::Open(flags), Id::Directory(dir)) = (call.action, found.stat.id) else {
+            return;
+        };
+        // The others claim their name or save an empty file, and that write checks the path by itself.
+        let is_plain = flags & libc::O_CREAT != 0
+            && flags & libc::O_ACCMODE != libc::O_RDONLY
+            && !call.action.is_exclusive()
+            && !is_database(flags);
+        if is_plain
+            && self.detours.of(caller.thread).is_none()
+            && self.scout.ends_with_absence(caller.thread, dir)
+            && self.catch_up_and_occupy(caller, dir).await
+        {
+            self.scout.note_caught_up(caller.thread, Asked::now(&self.draft_table.changes));
+        }
+    }
+
+    /// The lease outlasts this by long enough for the create to find it. If not, that takes another.
+    async fn catch_up_and_occupy(&self, caller: &Caller, dir: DirId) -> bool {
+        let table = &self.draft_table;
+        let occupy = async {
+            if let Some(occupancy) = table.occupy(caller.client(), dir) {
+                _ = table.until_occupied(dir, &occupancy).await;
+            }
+        };
+        let (caught_up, ()) =
+            join(table.unless_out_of_reach(dir, self.client.catch_up()), occupy).await;
+        caught_up == Some(Ok(()))
+    }
+}

@@ -1,0 +1,1 @@
+# The kernel keeps names that exist
