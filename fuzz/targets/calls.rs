@@ -13,6 +13,7 @@ use tidewater_protocol::block::{
 use tidewater_protocol::busiest::{GetAncestors, GetBusiest};
 use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::calendar::GetCalendar;
+use tidewater_protocol::changes::{AwaitDirChange, ListChanges};
 use tidewater_protocol::lease::LastKnownLock;
 use tidewater_protocol::link::CountLinks;
 use tidewater_protocol::losses::ListDoubts;
@@ -113,6 +114,8 @@ impl Attacker<'_> {
             Method::GetTailAt => self.call::<GetTailAt>(Meta).await,
             Method::LastKnownLock => self.call::<LastKnownLock>(Meta).await,
             Method::AwaitChange => self.call::<AwaitChange>(Meta).await,
+            Method::ListChanges => self.call::<ListChanges>(Meta).await,
+            Method::AwaitDirChange => self.call::<AwaitDirChange>(Meta).await,
             Method::Pin => self.call::<Pin>(Meta).await,
             Method::NameOpenFiles => self.call::<NameOpenFiles>(Meta).await,
             Method::ChangedSites => self.call::<ChangedSites>(Meta).await,

@@ -18,6 +18,7 @@ use crate::errors::{about, value_or_error};
 use crate::info::{self, Info};
 use crate::process::{PerProcess, wait};
 use crate::reader::Reader;
+use crate::watcher::Watcher;
 use crate::writer::{Original, Writer};
 use crate::{past, tree};
 
@@ -261,6 +262,15 @@ impl Client {
         let path = OsStr::new("/.snapshots");
         let snapshots = call(py, path, Snapshots::of(&self.reading(py, path)?).list())?.value;
         snapshots.iter().map(|snapshot| info::of_snapshot(py, snapshot)).collect()
+    }
+
+    fn watch(&self, py: Python<'_>, path: OsString, cursor: Option<&str>) -> PyResult<Watcher> {
+        let client = self.reading(py, &path)?;
+        let new = tidewater_client::Watcher::new(&client, path.as_bytes(), cursor);
+        match wait(py, new)? {
+            Err(Error::Config(why)) => Err(PyValueError::new_err(why)),
+            watcher => Ok(Watcher::new(path.clone(), watcher.map_err(about(&path))?)),
+        }
     }
 
     fn sync(&self, py: Python<'_>) -> PyResult<()> {

@@ -9,6 +9,7 @@ mod past;
 mod process;
 mod reader;
 mod tree;
+mod watcher;
 mod writer;
 
 // Python forks with the GIL in hand, so a lock that is only taken under it is never inherited locked.
@@ -20,7 +21,7 @@ mod _native {
     };
 
     #[pymodule_export]
-    use crate::past::instant;
+    use crate::{past::instant, watcher::Watcher};
 
     #[pymodule_init]
     fn init(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {

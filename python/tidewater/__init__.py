@@ -2,6 +2,7 @@
 
 from ._filesystem import TidewaterFileSystem
 from ._reading import FileReader
+from ._watching import Change
 from ._writing import FileWriter, UnsavedFileWarning
 
-__all__ = ["FileReader", "FileWriter", "TidewaterFileSystem", "UnsavedFileWarning"]
+__all__ = ["Change", "FileReader", "FileWriter", "TidewaterFileSystem", "UnsavedFileWarning"]

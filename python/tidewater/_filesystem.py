@@ -27,6 +27,7 @@ from ._reading import FileReader
 from ._swallowing import insisting
 from ._transaction import OwnTransaction, Started, on_behalf_of_caller
 from ._unwinding import cause_of_cached_close, is_called_by_cache, is_called_with_plain_names, object_to_silence
+from ._watching import Change, changes
 from ._writing import FileWriter
 
 if TYPE_CHECKING:
@@ -144,6 +145,11 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     def sync(self) -> None:
         """Waits until this region shows all that the primary had at the call."""
         self._client.sync()
+
+    def watch(self, path: Path, cursor: str | None = None) -> Iterator[Change]:
+        """The changes of a directory's entries since `cursor`, without end. Without one, all entries are first added."""
+        directory = self._strip_protocol(path)
+        return changes(self._client.watch(directory, cursor), directory)
 
     def sync_replicated(self, path: Path) -> None:
         """Waits until the file at `path`, or every file below it, is whole in a second region."""

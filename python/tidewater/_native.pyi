@@ -1,8 +1,8 @@
 from collections.abc import Sequence
 from datetime import timedelta
-from typing import Any, Self, final
+from typing import Any, Literal, Self, final
 
-__all__ = ["Client", "Original", "Reader", "Writer", "instant", "read_ranges", "umask"]
+__all__ = ["Client", "Original", "Reader", "Watcher", "Writer", "instant", "read_ranges", "umask"]
 
 @final
 class Client:
@@ -40,6 +40,7 @@ class Client:
     def create_snapshot(self, path: str, name: str) -> None: ...
     def delete_snapshot(self, name: str) -> None: ...
     def snapshots(self) -> list[dict[str, Any]]: ...
+    def watch(self, path: str, cursor: str | None) -> Watcher: ...
     def sync(self) -> None: ...
     def sync_replicated(self, path: str) -> None: ...
 
@@ -56,6 +57,10 @@ class Reader:
 class Original:
     @property
     def mode(self) -> int: ...
+
+@final
+class Watcher:
+    def next_batch(self) -> list[tuple[str, Literal["added", "changed", "removed"], str]]: ...
 
 @final
 class Writer:

@@ -1,23 +1,17 @@
 //! `du`.
 
-use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use serde::Serialize;
-use tidewater_client::{Client, Error, Id, Listed};
-use tidewater_protocol::Descent;
+use tidewater_client::{Client, Id, Listed};
 
 use crate::options::Options;
 use crate::output::{self, Sizes};
 use crate::paths::Refusals;
 use crate::times::When;
-
-/// How many directories are read at once.
-const PARALLEL_LISTINGS: usize = 64;
+use crate::tree_walk::TreeWalk;
 
 /// Add up the lengths of the files below directories, all at one instant
 ///
@@ -61,14 +55,6 @@ struct Sum {
     files: u64,
 }
 
-/// A directory to list.
-struct Visit {
-    descent: Descent,
-    path: PathBuf,
-    /// The index of the sum that its files go to: its own, or that of the nearest above it that is shown.
-    sum: usize,
-}
-
 impl Du {
     pub async fn run(self, options: &Options) -> Result<()> {
         let snapshot = options.reader_at(self.at).await?.snapshot().await?;
@@ -91,7 +77,7 @@ impl Du {
         refusals.end()
     }
 
-    /// The sums that are shown, each after those below it. No file is held longer than its listing.
+    /// The sums that are shown, each after those below it. No file is held longer than its page.
     async fn sums(
         &self,
         snapshot: &Client,
@@ -107,34 +93,24 @@ impl Du {
         let max_depth = if self.summarize { 0 } else { self.max_depth.unwrap_or(usize::MAX) };
         // Each sum comes after its parent's, whose index it has.
         let mut sums = vec![(0, Sum { path: top.into(), ..Sum::default() })];
-        let mut unlisted =
-            vec![Visit { descent: Descent::from_top(dir), path: top.into(), sum: 0 }];
-        let mut running = FuturesUnordered::new();
-        loop {
-            while running.len() < PARALLEL_LISTINGS
-                && let Some(visit) = unlisted.pop()
-            {
-                running.push(async move { (snapshot.list(visit.descent.dir()).await, visit) });
-            }
-            let Some((listing, visit)) = running.next().await else { return Ok(roll_up(sums)) };
-            let Some(listing) = refusals.note(&visit.path, listing)? else { continue };
-            for (name, listed) in listing.entries {
+        // A directory's note is the index of the sum that its files go to: its own, or the nearest above it that is shown.
+        let mut walk = TreeWalk::new(snapshot, dir, top, 0);
+        while let Some((visit, entries)) = walk.next_page(refusals).await? {
+            for (name, listed) in entries {
                 match listed {
-                    Listed::File(file) => sums[visit.sum].1.add(file.size, 1),
+                    Listed::File(file) => sums[visit.note].1.add(file.size, 1),
                     Listed::Directory(dir) => {
-                        let path = visit.path.join(OsStr::from_bytes(name.as_bytes()));
-                        let entered = visit.descent.enter(dir).map_err(Error::from);
-                        let Some(descent) = refusals.note(&path, entered)? else { continue };
-                        let mut sum = visit.sum;
-                        if visit.descent.depth() < max_depth {
-                            sums.push((visit.sum, Sum { path: path.clone(), ..Sum::default() }));
+                        let mut sum = visit.note;
+                        if visit.depth() < max_depth {
+                            sums.push((sum, Sum { path: visit.path_of(&name), ..Sum::default() }));
                             sum = sums.len() - 1;
                         }
-                        unlisted.push(Visit { descent, path, sum });
+                        walk.enter(&visit, (&name, dir), sum, refusals)?;
                     }
                 }
             }
         }
+        Ok(roll_up(sums))
     }
 }
 

@@ -19,6 +19,7 @@ mod dev;
 mod df;
 mod du;
 mod exit;
+mod find;
 mod get;
 mod history;
 mod import;
@@ -45,7 +46,9 @@ mod sync;
 mod times;
 mod top;
 mod transfer;
+mod tree_walk;
 mod version;
+mod watch;
 
 use std::process::ExitCode;
 
@@ -92,6 +95,8 @@ enum Command {
     Ls(ls::Ls),
     Stat(stat::Stat),
     Du(du::Du),
+    Find(find::Find),
+    Watch(watch::Watch),
     Df(df::Df),
     Quota(quota::Quota),
     Mkdir(change::Mkdir),
@@ -135,6 +140,8 @@ impl Command {
             Command::Cat(command) => block_on(command.run(options)),
             Command::Warm(command) => block_on(command.run(options)),
             Command::Du(command) => block_on(command.run(options)),
+            Command::Find(command) => block_on(command.run(options)),
+            Command::Watch(command) => block_on(command.run(options)),
             Command::Df(command) => block_on(command.run(options)),
             Command::Mkdir(command) => block_on(command.run(options)),
             Command::Cp(command) => block_on(command.run(options)),

@@ -151,7 +151,7 @@ impl Details {
 }
 
 /// What a kind is called in JSON, and its letter in a long listing.
-fn names(kind: Kind) -> (&'static str, char) {
+pub fn names(kind: Kind) -> (&'static str, char) {
     match kind {
         Kind::File => ("file", '-'),
         Kind::Directory => ("dir", 'd'),

@@ -30,6 +30,9 @@ pub enum Error {
     /// A walk at one instant has taken so long that the instant has been pruned. Only a new walk can succeed.
     #[error("this has taken longer than the retention period, and the tree of its instant is gone")]
     InstantLost,
+    /// A watch cannot go on from its cursor, for this reason.
+    #[error("the cursor {0}: watch again without one")]
+    CursorLost(&'static str),
     /// The credential is good, but not for this call or this user.
     #[error("the credential does not allow that")]
     Forbidden,
@@ -66,7 +69,7 @@ impl Error {
     /// The exit code of a command that ends with this error.
     pub fn exit_code(&self) -> u8 {
         match self {
-            Error::FsError(..) | Error::InstantLost | Error::Forbidden => 1,
+            Error::FsError(..) | Error::InstantLost | Error::CursorLost(_) | Error::Forbidden => 1,
             Error::Config(_) => 2,
             Error::Refused(_) => 69,
             Error::OutcomeUnknown(_) | Error::Partial(_) => 74,
@@ -81,7 +84,7 @@ impl Error {
             Error::Refused(_) => libc::EROFS,
             Error::OutcomeUnknown(_) | Error::Partial(_) => libc::ETIMEDOUT,
             Error::RetryLater(_) => libc::EAGAIN,
-            Error::InstantLost => libc::ESTALE,
+            Error::InstantLost | Error::CursorLost(_) => libc::ESTALE,
             Error::Forbidden => libc::EACCES,
             Error::Config(_) => libc::EIO,
         }

@@ -9,6 +9,7 @@
 //! one to the next, and hands over to another node where it lacks a shard. What it finds is cached, and
 //! stays true until the directory's own shard logs a break in that path.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
@@ -39,6 +40,9 @@ const MAX_BOUND_DIRS: usize = 3 * MAX_DEPTH;
 
 /// What each of those is charged: it is in a list with room to grow, and in a copy for the log or the leader.
 const BOUND_DIR_BYTES: usize = 3 * size_of::<DirId>();
+
+/// One call goes back over no more moves and changes of permissions along a path than this. A guess.
+const MAX_EARLIER_CHAINS: usize = 1024;
 
 /// The directories from the root down to some directory, with their permissions.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -313,6 +317,29 @@ impl Node {
     ) -> Result<bool, RpcError> {
         let chain = Box::pin(self.chain_at(dir, time)).await?;
         Ok(chain.is_ok_and(|chain| chain.allows(user, Access::SEARCH)))
+    }
+
+    /// Checks that `user` could reach `dir` at all of the `times`, and had the `wanted` permissions there.
+    pub async fn was_open_throughout(
+        &self,
+        user: &User,
+        dir: DirId,
+        wanted: u16,
+        times: RangeInclusive<Time>,
+    ) -> Result<Result<(), FsError>, RpcError> {
+        let mut time = *times.end();
+        for _ in 0..MAX_EARLIER_CHAINS {
+            match self.chain_at(dir, time).await? {
+                Ok(chain) if !chain.allows(user, wanted) => return Ok(Err(FsError::AccessDenied)),
+                Ok(chain) if chain.since <= *times.start() => return Ok(Ok(())),
+                Ok(chain) => time = chain.since.previous(),
+                // The directory was made in between, and has been open ever since.
+                Err(FsError::NotFound) if time < *times.end() => return Ok(Ok(())),
+                Err(FsError::Pruned) => return Ok(Err(FsError::Pruned)),
+                Err(_) => return Err(RpcError::Behind),
+            }
+        }
+        Ok(Err(FsError::AccessDenied))
     }
 
     /// The chain down to `dir`, if `user` can follow it. A yes may be out of date, but a no is checked

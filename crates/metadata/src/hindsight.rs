@@ -215,7 +215,7 @@ impl Node {
     }
 
     /// Checks that `user` can reach `dir` now, and has the `wanted` permissions there.
-    async fn require_still_open(
+    pub async fn require_still_open(
         &self,
         user: &User,
         dir: DirId,

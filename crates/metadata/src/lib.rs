@@ -34,6 +34,7 @@ mod divergence;
 mod electorate;
 mod epoch_gate;
 mod erased;
+mod feed;
 mod fetcher;
 mod founding;
 mod gate;
@@ -182,6 +183,7 @@ impl MetadataServer {
             upkeep::routes,
             open_files::routes,
             watches::routes,
+            feed::routes,
             holds::routes,
             reserve::routes,
             replication::routes,
@@ -208,6 +210,7 @@ impl MetadataServer {
             env.spawn_owned(node.clone().store_open_files(store.clone(), inherited)),
             env.spawn_owned(node.clone().drop_superseded_lists()),
             env.spawn_owned(watches::wake_watchers(node.clone())),
+            env.spawn_owned(feed::wake_watchers(node.clone())),
             env.spawn_owned(holds::report(node.clone())),
             env.spawn_owned(revocations::spread(node.clone())),
         ];

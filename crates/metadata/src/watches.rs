@@ -21,7 +21,7 @@ use crate::node::Node;
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
 
 /// A call is answered after this long in any case, so that its client turns to the right node after a change of the map.
-const LONGEST_WAIT: Duration = Duration::from_mins(1);
+pub const LONGEST_WAIT: Duration = Duration::from_mins(1);
 
 /// The calls that wait take no more room than this many names, and those of one user a sixteenth of that. A call
 /// counts as so many names besides its own, which leaves three quarters of a server's calls to real work.
@@ -54,7 +54,7 @@ struct ShardWatches {
 }
 
 /// One call's entries in the table. Dropping it removes them.
-struct Waiter<'a> {
+pub struct Waiter<'a> {
     watches: &'a Watches,
     files: &'a [(ShardId, Watched)],
     uid: Uid,
@@ -63,6 +63,11 @@ struct Waiter<'a> {
 }
 
 impl Watches {
+    /// Counts another kind of call that waits, until the result is dropped.
+    pub fn take_room(&self, uid: Uid) -> Result<Waiter<'_>, RpcError> {
+        self.add(uid, &[], &BTreeMap::new())
+    }
+
     /// `safe_times` has that of each of the files' shards.
     fn add<'a>(
         &'a self,

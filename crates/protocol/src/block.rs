@@ -163,7 +163,8 @@ impl WriteKey {
     }
 }
 
-pub(crate) fn hash(secret: &[u8]) -> u64 {
+/// The first 64 bits of a SHA-256.
+pub fn hash(secret: &[u8]) -> u64 {
     u64::from_le_bytes(*Sha256::digest(secret).first_chunk().expect("a hash is longer than that"))
 }
 

@@ -140,6 +140,8 @@ methods! {
     192 NameOpenFiles: Reader,
     218 GetOutlook: Reader,
     176 AwaitChange: Reader,
+    248 ListChanges: Reader,
+    249 AwaitDirChange: Reader,
     202 LastKnownLock: Reader,
     139 CountLinks: Reader,
 
@@ -316,7 +318,7 @@ impl Method {
         is_listing
             || matches!(self, ListSnapshots | ReadSnapshot | GetSlice | IsSliceReplicated)
             || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
-            || matches!(self, LookForLost | ListQuotas | ListOwners)
+            || matches!(self, LookForLost | ListQuotas | ListOwners | ListChanges)
             || matches!(self, GetTailAt | Pin | FindMetadata | ListUnfinished)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
     }

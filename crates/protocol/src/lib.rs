@@ -23,6 +23,7 @@ pub mod busiest;
 pub mod by_path;
 pub mod calendar;
 mod call;
+pub mod changes;
 pub mod codec;
 mod date;
 mod descent;

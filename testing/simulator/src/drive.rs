@@ -28,7 +28,7 @@ pub async fn perform(client: &Client, op: &Op) -> Option<Outcome> {
         Err(Error::RetryLater(protocol::RpcError::Busy)) if op.is_write() => return None,
         Err(Error::OutcomeUnknown(_)) if op.is_write() => Outcome::Unknown,
         Err(Error::RetryLater(_)) if !op.is_write() => Outcome::RetryLater,
-        Err(Error::InstantLost)
+        Err(Error::InstantLost | Error::CursorLost(_))
             if matches!(op, Op::List { .. }) && began.elapsed() >= client.map().retention =>
         {
             Outcome::RetryLater

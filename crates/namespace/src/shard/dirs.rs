@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::{Added, Since};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::permissions::changed_times;
 use tidewater_protocol::read::Found;
@@ -36,6 +37,9 @@ pub struct Live {
     pub parent: Timed<DirId>,
     /// Since when it has had its owner, group and mode.
     pub access_since: Time,
+    /// The names that were added after this time are in [an index](super::differences).
+    #[serde(default, with = "Added::<7501>")]
+    pub indexed_since: Option<Since<2, Time>>,
 }
 
 impl Live {
@@ -121,19 +125,20 @@ pub fn set(
     };
     let (added, gained) = counts(entry.as_ref());
     let (removed, lost) =
-        counts(swap(state, time, offset, (dir, name), entry, ending, 0)?.as_ref());
+        counts(swap(state, time, offset, (dir, name.clone()), entry, ending, 0)?.as_ref());
 
-    let Live { mut version, entries, names_lost, parent, access_since } = existing(state, dir)?;
-    keep_mtime_until(state, time, dir, &mut version)?;
-    let directory = &mut version.value;
+    let mut live = existing(state, dir)?;
+    keep_mtime_until(state, time, dir, &mut live.version)?;
+    let directory = &mut live.version.value;
     // A transaction can settle after a later change to another name. The mtime must move even so.
     directory.changed = time.max(directory.changed.next());
     directory.ctime = offset.date_of(directory.changed);
     directory.times.mtime_ns = times_at(directory.ctime).mtime_ns;
     directory.subdirectories = directory.subdirectories.map(|count| count + gained - lost);
-    let (entries, names_lost) =
-        (entries + added - removed, names_lost + u64::from(added < removed));
-    DIRS.put(state, &dir, &Live { version, entries, names_lost, parent, access_since });
+    live.entries = live.entries + added - removed;
+    live.names_lost += u64::from(added < removed);
+    super::differences::index(state, dir, &mut live, (added > removed).then_some((time, name)))?;
+    DIRS.put(state, &dir, &live);
     Ok(())
 }
 
@@ -288,13 +293,14 @@ fn next_version(
     dir: DirId,
     change: impl FnOnce(Directory) -> Directory,
 ) -> Result<(), KvError> {
-    let Live { version: old, entries, names_lost, parent, access_since } = existing(state, dir)?;
+    let live = existing(state, dir)?;
+    let Live { version: old, access_since, .. } = live;
     history::add_dir(state, dir, time, &old);
     let (changed, access) = (time.max(old.value.changed), old.value.access);
     let value = Directory { changed, ctime: offset.date_of(changed), ..change(old.value) };
     let access_since = if value.access == access { access_since } else { time };
     let version = Timed { time, value };
-    DIRS.put(state, &dir, &Live { version, entries, names_lost, parent, access_since });
+    DIRS.put(state, &dir, &Live { version, access_since, ..live });
     Ok(())
 }
 
@@ -327,6 +333,7 @@ fn empty(time: Time, ctime: Date, parent: DirId, access: Access) -> Live {
         names_lost: 0,
         parent: Timed { time, value: parent },
         access_since: time,
+        indexed_since: None,
     }
 }
 

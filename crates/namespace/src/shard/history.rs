@@ -126,6 +126,25 @@ pub fn ended_after(
     ENDED.scan(state, &(), &time.next()).map(|row| row.map(|((_, dir, name), ())| (dir, name)))
 }
 
+/// The first `rows` versions in `dir` that have ended after `time`, of each class: when each ended, and its name.
+pub fn ends_in(
+    state: &dyn State,
+    dir: DirId,
+    time: Time,
+    rows: usize,
+) -> Result<Vec<Vec<(Time, Name)>>, KvError> {
+    let of_class = |class| {
+        let ended = BY_TIME.scan(state, &(dir, class), &time.next()).take(rows);
+        ended.map(|row| row.map(|((_, until, name), _)| (until, name))).collect()
+    };
+    (0..LIFETIMES.len() as u8).map(of_class).collect()
+}
+
+/// Has pruning come to a name that was added at `time`. Its absence is a version that has no row.
+pub fn end_absence(state: &mut dyn State, dir: DirId, time: Time, name: Name) {
+    ENDED.put(state, &(time, dir, Some(name)), &());
+}
+
 fn class_of(found: &Found, until: Time) -> u8 {
     LIFETIMES.partition_point(|&longest| longest < until.since(found.since)) as u8
 }
@@ -463,7 +482,10 @@ pub fn prune(
             (until, dir, None) => drop_dir(state, dir, until)?,
             (until, dir, Some(name)) => {
                 let version = Removed { dir, name, until };
-                let Some(past) = get(state, &version)? else { continue };
+                let Some(past) = get(state, &version)? else {
+                    super::differences::prune(state, dir, until, version.name);
+                    continue;
+                };
                 note_pruned(state, &version, &past)?;
                 let is_owner = past.ending == Ending::Removed;
                 if holds_replaced && past.awaits().is_some() {

@@ -13,6 +13,7 @@
 mod breaks;
 pub mod changes;
 mod conditions;
+pub mod differences;
 mod dirs;
 mod files;
 mod first_page;
@@ -328,6 +329,11 @@ impl Shard {
     /// The term of the last [`Command::TermJumpReported`], or zero.
     pub fn reported_term_jump(&self) -> u64 {
         self.reported_term_jump
+    }
+
+    /// The last log time after which it may have lost writes, or zero.
+    pub fn last_loss(&self) -> Time {
+        self.last_loss.get()
     }
 
     /// The records and chores.

@@ -101,7 +101,7 @@ pub(super) fn answer<Q: Query>(
 }
 
 impl<'a> View<'a> {
-    fn of(
+    pub(super) fn of(
         state: &'a dyn State,
         id: DirId,
         time: Time,

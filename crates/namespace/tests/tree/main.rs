@@ -3,6 +3,7 @@
 mod bounded;
 mod branches;
 mod conditions;
+mod differences;
 mod history;
 mod joins;
 mod leases;

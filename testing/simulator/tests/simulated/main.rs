@@ -50,6 +50,7 @@ mod timeouts;
 mod top;
 mod upgrades;
 mod versions;
+mod watching;
 
 use std::ops::{ControlFlow, Range};
 

@@ -6,6 +6,7 @@ mod moves;
 mod old_clients;
 mod promotions;
 mod traps;
+mod watchers;
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;

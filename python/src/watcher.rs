@@ -1,0 +1,39 @@
+//! Waiting for the changes of a directory.
+
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+
+use pyo3::prelude::*;
+
+use crate::client::call;
+use crate::errors::os_error;
+use crate::process::Unshared;
+
+/// A name, what became of it, and the cursor after that.
+type Change = (OsString, &'static str, String);
+
+#[pyclass(frozen, module = "tidewater._native")]
+pub struct Watcher {
+    path: OsString,
+    watcher: Unshared<tokio::sync::Mutex<tidewater_client::Watcher>>,
+}
+
+impl Watcher {
+    pub fn new(path: OsString, watcher: tidewater_client::Watcher) -> Watcher {
+        Watcher { path, watcher: Unshared::new(watcher.into()) }
+    }
+}
+
+#[pymethods]
+impl Watcher {
+    fn next_batch(&self, py: Python<'_>) -> PyResult<Vec<Change>> {
+        let inherited = || os_error(libc::EBADF, "another process began this watch", &self.path);
+        let watcher = self.watcher.get().ok_or_else(inherited)?;
+        let batch = call(py, &self.path, async { watcher.lock().await.next().await })?;
+        let changes = (1..).zip(&batch.changes).map(|(count, change)| {
+            let name = OsStr::from_bytes(change.name.as_bytes()).into();
+            (name, change.word(), batch.cursor_after(count))
+        });
+        Ok(changes.collect())
+    }
+}
