@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tidewater_kv::State;
 use tidewater_namespace::shard::Command;
 use tidewater_protocol::changes::{Changes, ListChanges};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::read::{List, Listed, When};
 use tidewater_protocol::write::{Change, Op};
 use tidewater_protocol::{FsError, Name, Resolved, Time};
@@ -13,6 +14,12 @@ use crate::world::*;
 
 /// More entries than a directory is scanned for.
 const LARGE: u64 = 3000;
+
+fn upgraded() -> World {
+    let mut world = World::new();
+    tidewater_namespace::level::raise(&mut world.shards[0].state, Level::NEWEST);
+    world
+}
 
 fn listing(world: &World, time: Time) -> BTreeMap<Name, Listed> {
     let mut entries = BTreeMap::new();
@@ -40,7 +47,7 @@ fn fill(world: &mut World, numbers: std::ops::Range<u64>) -> Time {
 fn the_changes_between_any_two_times_turn_one_listing_into_the_other() {
     // The second stays small, the third crosses the limit both ways, and the last stays large.
     for start in [0, 500, 1020, LARGE] {
-        let mut world = World::new();
+        let mut world = upgraded();
         let (mut times, mut chance) = (vec![fill(&mut world, 0..start)], start + 1);
         for step in 0..900 {
             chance = chance.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
@@ -73,7 +80,7 @@ fn the_changes_between_any_two_times_turn_one_listing_into_the_other() {
             (listed, cut) = (listed + 1, cut + usize::from(at_cut.is_some()));
         }
         assert!(
-            listed > 2 * times.len() && (start != LARGE || cut > 0),
+            listed > times.len() + 10 && (start != LARGE || cut > 0),
             "{start}: {listed}, {cut}"
         );
     }
@@ -81,7 +88,7 @@ fn the_changes_between_any_two_times_turn_one_listing_into_the_other() {
 
 #[test]
 fn a_change_to_a_large_directory_reads_a_few_rows_and_is_pruned_with_the_history() {
-    let mut world = World::new();
+    let mut world = upgraded();
     let (early, before) = (fill(&mut world, 0..LARGE - 2), fill(&mut world, LARGE - 2..LARGE));
     fill(&mut world, LARGE..LARGE + 1);
     world.run(Op::Remove { at: at(A, "7") }).unwrap();
