@@ -1,12 +1,16 @@
 //! What has changed in a directory, and the long poll that tells a watcher when to ask.
 //!
 //! A waiting call first looks at the directory itself, so nothing is missed between two calls, and nothing outlives one.
-//! While calls wait, one task compares the stamps of their directories, which applying raises in any case.
+//! While calls wait, one task compares the stamps of their directories, which applying raises.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use tidewater_namespace::shard::Query;
 use tidewater_namespace::shard::differences::has_changed;
@@ -28,8 +32,46 @@ const LOOK_PERIOD: Duration = Duration::from_millis(16);
 /// The directories that calls wait for, each with its stamp as last seen.
 #[derive(Default)]
 pub struct Feeds {
-    awaited: Mutex<BTreeMap<DirId, watch::Sender<u64>>>,
+    awaited: Mutex<BTreeMap<DirId, watch::Sender<u32>>>,
     added: Notify,
+    pub stamps: Arc<Stamps>,
+}
+
+/// Directories share this many counters. A collision costs a look at a few rows: with 10,000 watchers and 26,000 writes
+/// a second, about one write in seven has one.
+const STAMPS: usize = 1 << 16;
+
+/// Counters that rise when a directory may have changed. They are only hints, and no answer relies on them.
+pub struct Stamps {
+    changes: Box<[AtomicU32]>,
+    replicas_loaded: AtomicU32,
+}
+
+impl Default for Stamps {
+    fn default() -> Stamps {
+        let changes = (0..STAMPS).map(|_| AtomicU32::new(0)).collect();
+        Stamps { changes, replicas_loaded: AtomicU32::new(0) }
+    }
+}
+
+impl Stamps {
+    /// For one who holds the lock of the directory's shard, so that whoever is woken finds the change.
+    pub fn raise(&self, dir: DirId) {
+        self.counter(dir).fetch_add(1, Relaxed);
+    }
+
+    /// A replica's contents have been replaced.
+    pub fn raise_all(&self) {
+        self.replicas_loaded.fetch_add(1, Relaxed);
+    }
+
+    fn of(&self, dir: DirId) -> u32 {
+        self.counter(dir).load(Relaxed).wrapping_add(self.replicas_loaded.load(Relaxed))
+    }
+
+    fn counter(&self, dir: DirId) -> &AtomicU32 {
+        &self.changes[FixedState::default().hash_one(dir) as usize % STAMPS]
+    }
 }
 
 impl PastRead for ListChanges {}
@@ -76,7 +118,10 @@ async fn await_change(
     let (shard, deadline) = (node.shards.of(dir), Instant::now() + LONGEST_WAIT);
     let mut stamps = {
         let mut awaited = node.feeds.awaited.lock();
-        awaited.entry(dir).or_insert_with(|| watch::Sender::new(node.stamp_of(dir))).subscribe()
+        awaited
+            .entry(dir)
+            .or_insert_with(|| watch::Sender::new(node.feeds.stamps.of(dir)))
+            .subscribe()
     };
     node.feeds.added.notify_one();
     loop {
@@ -95,25 +140,18 @@ async fn await_change(
 
 /// Never returns.
 pub async fn wake_watchers(node: Arc<Node>) {
-    let Feeds { awaited, added } = &node.feeds;
+    let Feeds { awaited, added, stamps } = &node.feeds;
     loop {
         if awaited.lock().is_empty() {
             added.notified().await;
         }
         sleep(LOOK_PERIOD).await;
         awaited.lock().retain(|&dir, calls| {
-            let stamp = node.stamp_of(dir);
+            let stamp = stamps.of(dir);
             if *calls.borrow() != stamp {
                 calls.send_replace(stamp);
             }
             !calls.is_closed()
         });
-    }
-}
-
-impl Node {
-    // TEMPORARY
-    fn stamp_of(&self, dir: DirId) -> u64 {
-        self.read(self.shards.of(dir), |_, _, now| Ok(now.0)).unwrap_or(0)
     }
 }
