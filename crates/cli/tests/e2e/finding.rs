@@ -50,7 +50,7 @@ fn find_selects_by_name_type_size_age_and_owner() {
             {"path": "/r/link", "kind": "symlink", "size": 3},
         ])
     );
-    cluster.fails("find /nowhere /r", 1, "/nowhere");
+    cluster.fails("find /nowhere /r --user 8", 1, "/nowhere");
     cluster.fails("find /r --older 30", 2, "expected a duration");
 }
 

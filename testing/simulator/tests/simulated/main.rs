@@ -52,6 +52,7 @@ mod top;
 mod upgrades;
 mod versions;
 mod watching;
+mod write_port;
 
 use std::ops::{ControlFlow, Range};
 
