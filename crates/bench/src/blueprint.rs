@@ -3,7 +3,7 @@
 use crate::Plan;
 use crate::tree::Tree;
 
-/// The directories and empty files of a run's tree. [`Stage::Contents`](crate::Stage) adds the others.
+/// The directories of a run's tree, and its files without contents. [`Stage::Contents`](crate::Stage) adds the others.
 pub struct Blueprint(Tree);
 
 impl Blueprint {
@@ -17,10 +17,11 @@ impl Blueprint {
         (0..self.0.directories()).map(|directory| self.0.directory_path(directory))
     }
 
-    /// The name and the mtime of each empty file in a directory.
-    pub fn empty_files(&self, directory: u64) -> impl Iterator<Item = (String, i64)> {
-        let files = self.0.files_in(directory).map(|file| (file, self.0.mark(file)));
-        let empty = files.filter(|(_, mark)| mark.size == 0);
-        empty.map(|(file, mark)| (Tree::name(file).as_str().to_owned(), mark.mtime_ns()))
+    /// The name, the mtime and the length of each file without contents in a directory.
+    pub fn files(&self, directory: u64) -> impl Iterator<Item = (String, i64, u64)> {
+        self.0.files_in(directory).filter(|&file| !self.0.has_contents(file)).map(|file| {
+            let mark = self.0.mark(file);
+            (Tree::name(file).as_str().to_owned(), mark.mtime_ns(), mark.size)
+        })
     }
 }

@@ -69,6 +69,7 @@ impl Micro {
                 files_per_directory: LogNormal::constant(width),
                 file_bytes: LogNormal::constant(bytes),
                 largest_file_bytes: None,
+                hollow_file_bytes: None,
             },
             traffic: Traffic { zipf: 0.0, shared_directories, hot_file: 0.0 },
             mix: [(op, 100.0)].into(),

@@ -153,6 +153,11 @@ impl Plan {
             () if self.part.count > 1 && self.only.is_none() => {
                 "a run in parts is first set up and then loaded, with the same seed and top"
             }
+            () if self.workload.tree.hollow_file_bytes.is_some()
+                && matches!(self.only, None | Some(Stage::SetUp)) =>
+            {
+                "no client can make hollow files, so the tree must be preloaded"
+            }
             () => return Ok(()),
         };
         Err(Error::Usage(problem.into()))

@@ -27,6 +27,9 @@ const FILES_PER_SIGNPOST: u64 = 512;
 /// A prime above any number of files, so multiplying by it shuffles them.
 const SHUFFLE: u128 = (1 << 61) - 1;
 
+/// The tail of a log-normal distribution would otherwise have more spans than a layout holds.
+const MAX_HOLLOW_BYTES: u64 = 100_000_000_000;
+
 /// The file that gets a workload's `hot_file` share. It has contents of the median size, if any has.
 const HOT_FILE: u64 = 0;
 
@@ -177,10 +180,16 @@ impl Tree {
         self.directory_path(self.directory_of(file)) + "/" + Tree::name(file).as_str()
     }
 
+    pub fn has_contents(&self, file: u64) -> bool {
+        file.is_multiple_of(self.stride()) && file / self.stride() < self.spec.files_with_contents
+    }
+
     pub fn mark(&self, file: u64) -> Mark {
         let (rank, count) = (file / self.stride(), self.spec.files_with_contents);
         let size = match self.spec.largest_file_bytes {
-            _ if !file.is_multiple_of(self.stride()) || rank >= count => 0,
+            _ if !self.has_contents(file) => {
+                self.spec.hollow_file_bytes.map_or(0, |it| it.nth(file).min(MAX_HOLLOW_BYTES))
+            }
             // The largest is the coldest, or a run would do little else than read it.
             Some(largest) if rank + 1 == count => largest,
             _ => self.nth_size(rank).max(1),

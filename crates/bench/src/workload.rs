@@ -32,6 +32,8 @@ pub(crate) struct TreeSpec {
     pub files_per_directory: LogNormal,
     pub file_bytes: LogNormal,
     pub largest_file_bytes: Option<u64>,
+    /// The lengths of the files without contents, if they are not empty. Such a file has a layout and no blocks.
+    pub hollow_file_bytes: Option<LogNormal>,
 }
 
 #[derive(Debug, Clone, Deserialize)]
@@ -132,6 +134,10 @@ impl Workload {
             (DEPTHS.contains(&tree.depth), "`depth` must be 3 to 64"),
             (tree.files_per_directory.is_valid(), "`files_per_directory` needs median <= p99"),
             (tree.file_bytes.is_valid(), "`file_bytes` needs median <= p99"),
+            (
+                tree.hollow_file_bytes.is_none_or(LogNormal::is_valid),
+                "`hollow_file_bytes` needs median <= p99",
+            ),
             (traffic.zipf >= 0.0 && traffic.zipf.is_finite(), "`zipf` cannot be negative"),
             ((0.0..=1.0).contains(&traffic.hot_file), "`hot_file` must be 0 to 1"),
             (traffic.shared_directories > 0, "`shared_directories` must be above zero"),

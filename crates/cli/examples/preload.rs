@@ -1,12 +1,12 @@
-//! Writes a benchmark's tree straight into the store of a metadata node, many times faster than
-//! clients could make it. `scripts/bench-size` uses it.
+//! Writes a benchmark's tree straight into the stores of the metadata nodes, many times faster than
+//! clients could make it. `scripts/bench-size` and `scripts/bench-crowd --aged` use it.
 //!
 //! The rows come from the real state machines, and go through the real store in the order of their keys.
 //! Nothing is logged. So the cluster must be stopped, must hold nothing, and must have been up for a
-//! second, within which all of the tree is dated. And it must have one
-//! metadata node, since another replica could catch up from the log alone.
+//! second, within which all of the tree is dated. Each region must have one replica set, and
+//! no node may be emptied afterwards, since it could catch up from the log alone.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::mpsc::sync_channel;
 use std::time::{Duration, SystemTime};
@@ -24,7 +24,8 @@ use tidewater_namespace::{Shard, coordinator, shard};
 use tidewater_protocol::txn::{Effect, Prepare, Settle, Steps};
 use tidewater_protocol::{
     Access, ClusterMap, Contents, CoordinatorEpoch, Date, DateOffset, DirId, Entry, File, FileId,
-    GroupId, Name, ShardId, Time, Times, TxnId, Xattrs,
+    GroupId, Layout, MAX_INLINE_BYTES, MAX_REPEATED_SPANS, Name, RegionId, ShardId, Span,
+    SpanDigest, Stored, Time, Times, TxnId, VolumeId, Xattrs,
 };
 
 #[global_allocator]
@@ -33,17 +34,25 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const DIRECTORIES_MADE: Time = Time(1);
 const FILES_MADE_WITHIN: Duration = Duration::from_millis(900);
 const ROWS_PER_BATCH: usize = 16_384;
+/// A full span at 10+4.
+const SPAN_BYTES: u64 = 40 << 20;
+/// As many as a fleet of 60,000 disks has, and above those of a dev cluster.
+const ABSENT_VOLUMES: std::ops::Range<u32> = 10_000..164_000;
 const STORE_BYTES: u64 = 256 << 20;
 const LOG_BYTES: u64 = 256 << 20;
 
 #[derive(Parser)]
 struct Args {
-    /// The node's configuration
-    node: PathBuf,
     workload: PathBuf,
+    /// The configuration of every metadata node
+    #[arg(required = true)]
+    nodes: Vec<PathBuf>,
     /// As for `tidewater bench`
     #[arg(long)]
     seed: u64,
+    /// As for `tidewater bench`
+    #[arg(long, default_value = "1")]
+    scale: f64,
     /// As for `tidewater bench`
     #[arg(long)]
     top: String,
@@ -69,24 +78,33 @@ struct Loader<'a> {
 }
 
 fn main() -> Result<()> {
-    let Args { node, workload, seed, top, threads } = Args::parse();
-    let config = NodeConfig::load(&node)?;
-    let (node, map) = (config.id()?, &config.founding);
-    let Work::Meta(data_dir) = config.work()? else { bail!("that is no metadata node") };
-    let all = map.regions.iter().flat_map(|region| region.sets.concat());
-    ensure!(all.eq([node]), "the cluster has other metadata nodes");
-    let disks = tidewater_consensus::open(
-        data_dir,
-        config.mark_dir.as_deref(),
-        map.cluster,
-        node,
-        STORE_BYTES,
-        LOG_BYTES,
-    )?;
+    let Args { workload, nodes, seed, scale, top, threads } = Args::parse();
+    let configs = nodes.iter().map(|it| NodeConfig::load(it)).collect::<Result<Vec<_>, _>>()?;
+    let mut map = configs[0].founding.clone();
+    ensure!(map.regions.iter().all(|it| it.sets.len() == 1), "a region has several replica sets");
+    let all: BTreeSet<_> = map.regions.iter().flat_map(|region| region.sets.concat()).collect();
+    let named = configs.iter().map(NodeConfig::id).collect::<Result<BTreeSet<_>, _>>()?;
+    ensure!(all == named, "the cluster has other metadata nodes");
+    let open = |config: &NodeConfig| {
+        let Work::Meta(data_dir) = config.work()? else { bail!("that is no metadata node") };
+        let (mark_dir, node) = (config.mark_dir.as_deref(), config.id()?);
+        Ok(tidewater_consensus::open(
+            data_dir,
+            mark_dir,
+            map.cluster,
+            node,
+            STORE_BYTES,
+            LOG_BYTES,
+        )?)
+    };
+    let disks = configs.iter().map(open).collect::<Result<Vec<_>>>()?;
+    // A shard that knows of no other region queues no copies, as if they had all been made.
+    map.regions.truncate(1);
+    let map = &map;
 
     let date =
         Date(SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?.as_nanos().try_into()?);
-    let workload = Workload::parse(&std::fs::read_to_string(&workload)?, 1.0)?;
+    let workload = Workload::parse(&std::fs::read_to_string(&workload)?, scale)?;
     let blueprint = Blueprint::new(&Plan { seed, top, ..Plan::new(workload) });
     let directories = directories(map, &blueprint)?;
     let loader =
@@ -103,8 +121,17 @@ fn main() -> Result<()> {
         };
         let makers: Vec<_> = (0..threads.get()).map(start_maker).collect();
         for (group, maker) in groups.iter().zip(makers.iter().cycle()) {
-            maker.recv()??.into_iter().try_for_each(|batch| disks.store.write(batch, false))?;
-            disks.store.write(Batch::new(), true)?;
+            let batches = maker.recv()??;
+            std::thread::scope(|scope| {
+                let writers = disks.iter().map(|disks| {
+                    scope.spawn(|| {
+                        batches.iter().try_for_each(|it| disks.store.write(it.clone(), false))?;
+                        disks.store.write(Batch::new(), true)
+                    })
+                });
+                let writers: Vec<_> = writers.collect();
+                writers.into_iter().try_for_each(|it| it.join().expect("a writer does not panic"))
+            })?;
             eprintln!("{group} is loaded");
         }
         Ok(())
@@ -142,6 +169,17 @@ fn access(mode: u16) -> Access {
         uid: rustix::process::getuid().as_raw(),
         gid: rustix::process::getgid().as_raw(),
     }
+}
+
+/// A layout that takes as much room as a real one, and whose blocks do not exist.
+fn hollow_layout(size: u64, dice: &mut SmallRng) -> Layout {
+    let spans = (0..size).step_by(SPAN_BYTES as usize).map(|at| Span {
+        volume: VolumeId(dice.random_range(ABSENT_VOLUMES)),
+        len: (size - at).min(SPAN_BYTES) as u32,
+        crc: dice.random(),
+        digest: SpanDigest(dice.random()),
+    });
+    Layout { origin: RegionId(0), spans: spans.collect(), crc: dice.random() }
 }
 
 impl Directory {
@@ -205,19 +243,29 @@ impl Loader<'_> {
         let own: BTreeMap<_, _> = own.iter().filter_map(|it| Some((it.id, it.number?))).collect();
         let (mut dice, access) = (SmallRng::seed_from_u64(id.0.into()), access(0o644));
         for (dir, number) in own {
-            let files: Vec<_> = self.blueprint.empty_files(number).collect();
+            let files: Vec<_> = self.blueprint.files(number).collect();
             let gap_ns = FILES_MADE_WITHIN.as_nanos() as u64 / files.len().max(1) as u64;
             let mut time = DIRECTORIES_MADE;
-            for (name, mtime_ns) in files {
+            for (name, mtime_ns, size) in files {
                 // Regular times would compress better than real ones.
                 time.0 += dice.random_range(1..=gap_ns.max(1));
+                let id = FileId::new(id, time, dice.random());
+                let contents = if size <= MAX_INLINE_BYTES as u64 {
+                    let bytes: Bytes = (0..size).map(|_| dice.random::<u8>()).collect();
+                    Contents::Inline { crc: tidewater_blocks::crc32c(&bytes), bytes }
+                } else {
+                    let layout = hollow_layout(size, &mut dice);
+                    commit(time, Effect::Record(id, layout.clone()))?;
+                    let layout = (layout.spans.len() <= MAX_REPEATED_SPANS).then_some(layout);
+                    Contents::Stored(Stored { size, layout })
+                };
                 let file = File {
-                    id: FileId::new(id, time, dice.random()),
+                    id,
                     inherited: None,
                     link: None,
                     access,
                     times: Times { mtime_ns, atime_ns: None },
-                    contents: Contents::Inline { bytes: Bytes::new(), crc: 0 },
+                    contents,
                     tail: None,
                     may_share_tail: false,
                     earlier_branches: Vec::new(),

@@ -58,6 +58,7 @@ impl Program {
             files_per_directory: LogNormal::new(widths),
             file_bytes: LogNormal::new(sizes),
             largest_file_bytes: None,
+            hollow_file_bytes: None,
         };
         // The program decides on its calls. These are the ones that a report may show.
         use Op::*;
