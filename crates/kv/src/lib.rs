@@ -11,7 +11,8 @@
 //! # Reading order
 //!
 //! 1. `state` and `store`: the two interfaces, above and below.
-//! 2. `overlay`, `layer` and `order`: the writes that are still in memory, and how they are flushed.
+//! 2. `overlay`, `layer`, `records` and `order`: the writes that are still in memory, and how they are flushed.
+//!    `cells` is a shortcut to a machine's settings.
 //! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `row`, `run` and
 //!    `front` are what it holds, and `resident` lets a reader avoid waiting for a slow disk.
 //!    `detached` lets it scan without holding up the writer.
@@ -19,6 +20,7 @@
 //!    `sectors` tells those from a disk that fails. `room` is how full that disk is.
 
 mod cache;
+mod cells;
 mod damage;
 mod detached;
 mod disk;
@@ -26,6 +28,7 @@ mod front;
 mod layer;
 mod order;
 mod overlay;
+mod records;
 mod resident;
 mod room;
 mod row;
@@ -35,6 +38,7 @@ mod sectors;
 mod state;
 mod store;
 mod stored;
+mod value;
 
 pub use cache::Cache;
 pub use damage::{CorruptionGuard, Trouble};
@@ -48,6 +52,7 @@ pub use sectors::write_again;
 pub use state::{KvError, MemoryState, Scan, State, Write};
 pub use store::{Batch, Source, Store, Writes};
 pub use stored::successor;
+pub use value::ValueRef;
 
 #[cfg(test)]
 tidewater_formats::test!();

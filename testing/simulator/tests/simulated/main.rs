@@ -13,6 +13,7 @@ mod cut_off_regions;
 mod datagrams;
 mod disks;
 mod failover;
+mod flat_index;
 mod floods;
 mod founding;
 mod hostile;
@@ -50,6 +51,7 @@ mod timeouts;
 mod top;
 mod upgrades;
 mod versions;
+mod write_port;
 
 use std::ops::{ControlFlow, Range};
 
