@@ -5,6 +5,8 @@ use std::ops::Bound::{Excluded, Included};
 
 use bytes::Bytes;
 
+use crate::ValueRef;
+
 /// The disk failed, or returned what was never written. The replica cannot be trusted after this.
 #[derive(Debug, Clone, thiserror::Error)]
 #[error("the state store failed: {0}")]
@@ -30,12 +32,15 @@ pub type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes), KvError>> + '
 /// the index of the log entry that made them.
 pub trait State {
     /// The value at `key`.
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError>;
+    fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError>;
 
     /// The same, without the scan that may bring the key's whole run into memory.
-    fn get_alone(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+    fn get_alone(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
         self.get(key)
     }
+
+    /// The same, if that is known without the store.
+    fn get_in_memory(&self, key: &[u8]) -> Option<Option<ValueRef<'_>>>;
 
     /// Every key from `from` up to, but not including, `to`. Empty unless `from < to`.
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_>;
@@ -79,8 +84,12 @@ pub enum Write<'a> {
 pub struct MemoryState(BTreeMap<Bytes, Bytes>);
 
 impl State for MemoryState {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
-        Ok(self.0.get(key).cloned())
+    fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
+        Ok(self.0.get(key).map(|value| value[..].into()))
+    }
+
+    fn get_in_memory(&self, key: &[u8]) -> Option<Option<ValueRef<'_>>> {
+        self.get(key).ok()
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {

@@ -10,10 +10,10 @@ use parking_lot::RwLock;
 
 use crate::cache::{Cache, Key, Owner};
 use crate::front::Front;
-use crate::layer::Layer;
+use crate::layer::Change;
 use crate::row::{Row, place_of};
 use crate::run::{Head, head_of};
-use crate::{KvError, Scan, Source};
+use crate::{KvError, Scan, Source, ValueRef};
 
 pub struct Stored {
     source: Arc<dyn Source>,
@@ -76,12 +76,12 @@ impl Stored {
     }
 
     /// The value at `key`, or what to read for it.
-    pub fn cached(&self, key: &[u8]) -> Result<Option<Bytes>, Wanted> {
+    pub fn cached(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, Wanted> {
         let run = head_of(key).map(|head| (head, self.cache.runs.peek(&(self.owner, head))));
         if let Some((_, Some(front))) = &run
             && front.covers(key)
         {
-            return Ok(front.get(key));
+            return Ok(front.get(key).map(ValueRef::from));
         }
         let row = self.cache.rows.get(&place_of(self.owner, key));
         row.and_then(|row| row.value_of(self.owner, key)).ok_or_else(|| match run {
@@ -165,12 +165,11 @@ impl Stored {
         }))
     }
 
-    /// Brings the cache up to date with changes that the store has taken.
-    pub fn note_written(&self, layer: &Layer) {
+    /// Brings the cache up to date with changes that the store has taken, which come in key order.
+    pub fn note_written(&self, changes: &[Change]) {
         let mut flushes = self.flushes.write();
         *flushes += 1;
-        let changes: Vec<_> = layer.all().collect();
-        for &(key, value) in &changes {
+        for &(key, value) in changes {
             let place = place_of(self.owner, key);
             if self.cache.rows.contains_key(&place) {
                 // This fails only if the row has just been evicted.

@@ -9,6 +9,7 @@
 //! one to the next, and hands over to another node where it lacks a shard. What it finds is cached, and
 //! stays true until the directory's own shard logs a break in that path.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
@@ -39,6 +40,9 @@ const MAX_BOUND_DIRS: usize = 3 * MAX_DEPTH;
 
 /// What each of those is charged: it is in a list with room to grow, and in a copy for the log or the leader.
 const BOUND_DIR_BYTES: usize = 3 * size_of::<DirId>();
+
+/// One call goes back over no more moves and changes of permissions along a path than this. A guess.
+const MAX_EARLIER_CHAINS: usize = 1024;
 
 /// The directories from the root down to some directory, with their permissions.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -315,6 +319,29 @@ impl Node {
         Ok(chain.is_ok_and(|chain| chain.allows(user, Access::SEARCH)))
     }
 
+    /// Checks that `user` could reach `dir` at all of the `times`, and had the `wanted` permissions there.
+    pub async fn was_open_throughout(
+        &self,
+        user: &User,
+        dir: DirId,
+        wanted: u16,
+        times: RangeInclusive<Time>,
+    ) -> Result<Result<(), FsError>, RpcError> {
+        let mut time = *times.end();
+        for _ in 0..MAX_EARLIER_CHAINS {
+            match self.chain_at(dir, time).await? {
+                Ok(chain) if !chain.allows(user, wanted) => return Ok(Err(FsError::AccessDenied)),
+                Ok(chain) if chain.since <= *times.start() => return Ok(Ok(())),
+                Ok(chain) => time = chain.since.previous(),
+                // The directory was made in between, and has been open ever since.
+                Err(FsError::NotFound) if time < *times.end() => return Ok(Ok(())),
+                Err(FsError::Pruned) => return Ok(Err(FsError::Pruned)),
+                Err(_) => return Err(RpcError::Behind),
+            }
+        }
+        Ok(Err(FsError::AccessDenied))
+    }
+
     /// The chain down to `dir`, if `user` can follow it. A yes may be out of date, but a no is checked
     /// against all that has been decided.
     async fn open_chain(&self, user: &User, dir: DirId) -> Result<Option<Chain>, RpcError> {
@@ -335,15 +362,17 @@ impl Node {
         })
     }
 
-    /// What the cache knows to have been above `dir` at `time`, which its shard has reached here.
+    /// What the cache knows to have been above `dir` at `time`, which its shard has reached here. It waits for no lock.
     fn cached_ancestors(&self, dir: DirId, time: Time) -> Result<Option<Arc<Ancestors>>, RpcError> {
         let Some(cached) = self.ancestors.0.get(&dir).filter(|it| it.since <= time) else {
             return Ok(None);
         };
         let is_good = time <= cached.path.at
-            || self.read(self.shards.of(dir), |shard, _, now| {
-                Ok(time <= now && shard.path_held(&cached.path, time) == Some(true))
-            })?;
+            || self
+                .try_read(self.shards.of(dir), |shard, _, now| {
+                    Ok(time <= now && shard.path_held(&cached.path, time) == Some(true))
+                })?
+                .is_some_and(|held| held.unwrap_or(false));
         Ok(is_good.then_some(cached))
     }
 

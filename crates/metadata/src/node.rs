@@ -21,6 +21,7 @@ use crate::census::Census;
 use crate::dates::Dates;
 use crate::detached::DetachedSteps;
 use crate::divergence::FollowedTermJumps;
+use crate::feed::Feeds;
 use crate::fetcher::{Admission, Fetcher};
 use crate::gate::WriteGate;
 use crate::holds::Holds;
@@ -32,6 +33,7 @@ use crate::pace::Pace;
 use crate::paths::KnownPaths;
 use crate::primary::Regions;
 use crate::quotas::QuotaNews;
+use crate::reads::IndexFiller;
 use crate::reserve::Reserve;
 use crate::routing::Leaders;
 use crate::seals::Seals;
@@ -61,10 +63,12 @@ pub struct Node {
     pub leaders: Leaders,
     pub levels: Arc<Levels>,
     pub paths: KnownPaths,
+    pub index_filler: IndexFiller,
     pub ancestors: AncestorCache,
     pub found_spans: FoundSpans,
     pub open_files: OpenFiles,
     pub watches: Watches,
+    pub feeds: Feeds,
     pub holds: Holds,
     pub absences: crate::absences::Absences,
     pub reserve: Reserve,
@@ -127,9 +131,11 @@ impl Node {
         let (peers, tide) = (Peers::new(env.clone()), Tide::load(&StoredMark::new(&disks), shown)?);
         let followed_term_jumps = FollowedTermJumps::load(&*disks.store)?;
         let (founding, fault) = (config.map.clone(), watch::Sender::new(None));
-        let of_groups = levels.clone();
-        let load =
-            move |group, state: &dyn State| Machine::load(group, &founding, &of_groups, state);
+        let (of_groups, feeds) = (levels.clone(), Feeds::default());
+        let stamps = feeds.stamps.clone();
+        let load = move |group, state: &dyn State| {
+            Machine::load(group, &founding, &of_groups, stamps.clone(), state)
+        };
         Ok(Node {
             env: env.clone(),
             id,
@@ -139,11 +145,13 @@ impl Node {
             host: Host::start(env, host_config, disks, &peers, load).await.map_err(explain)?,
             levels,
             leaders: Leaders::default(),
-            paths: KnownPaths::new(config.limits.cache_bytes / 3),
+            paths: KnownPaths::new(config.limits.cache_bytes / 5 * 2),
+            index_filler: IndexFiller::new(config.limits.cache_bytes / 5),
             ancestors: AncestorCache::new(config.limits.cache_bytes / 8),
             found_spans: FoundSpans::default(),
             open_files: OpenFiles::default(),
             watches: Watches::default(),
+            feeds,
             holds: Holds::default(),
             absences: Default::default(),
             reserve: Reserve::default(),
@@ -233,7 +241,26 @@ impl Node {
         let found = self.host.read(group.id(), |it, state, now| {
             state.if_resident(|state| read(G::machine(it), state, now))
         });
-        match found? {
+        self.stop_at_fault(found?)
+    }
+
+    /// Like [`Node::read_resident`], but it waits for no lock either, and gives nothing while an entry is being applied.
+    pub fn try_read<G: Group, R>(
+        &self,
+        group: G,
+        read: impl FnOnce(&G::Machine, &dyn State, Time) -> Result<R, KvError>,
+    ) -> Result<Option<Result<R, Miss>>, RpcError> {
+        let found = self.host.try_read(group.id(), |it, state, now| {
+            state.if_resident(|state| read(G::machine(it), state, now))
+        });
+        found?.map(|found| self.stop_at_fault(found)).transpose()
+    }
+
+    fn stop_at_fault<R>(
+        &self,
+        found: Result<Result<R, KvError>, Miss>,
+    ) -> Result<Result<R, Miss>, RpcError> {
+        match found {
             Ok(result) => result.map(Ok).map_err(|fault| self.stop(fault)),
             Err(miss) => Ok(Err(miss)),
         }

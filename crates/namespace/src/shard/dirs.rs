@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::{Added, Since};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::permissions::changed_times;
 use tidewater_protocol::read::Found;
@@ -18,6 +19,9 @@ use crate::table::Table;
 
 const DIRS: Table<DirId, Live> = Table::new(b'd');
 pub const ENTRIES: Table<(DirId, Name), Found> = Table::in_runs(b'e');
+
+/// The tables of a [`WholeDirectory`](super::WholeDirectory). Their keys begin with its id.
+pub const TAGS: [u8; 2] = [DIRS.tag(), ENTRIES.tag()];
 
 /// How many of the store's tombstones a scan may meet while it holds the shard. A name that had been
 /// removed was measured to cost up to 0.45 µs, so these take about as long as the rows of a page.
@@ -36,6 +40,9 @@ pub struct Live {
     pub parent: Timed<DirId>,
     /// Since when it has had its owner, group and mode.
     pub access_since: Time,
+    /// The names that were added after this time are in [an index](super::differences).
+    #[serde(default, with = "Added::<7501>")]
+    pub indexed_since: Option<Since<2, Time>>,
 }
 
 impl Live {
@@ -64,8 +71,10 @@ pub fn last_unless_removed_by(
 }
 
 pub fn entry(state: &dyn State, dir: DirId, name: &Name) -> Result<Option<Found>, KvError> {
-    let live = get(state, dir)?;
-    entry_in(state, dir, name, live.is_some_and(|live| live.has_many_tombstones()))
+    ENTRIES.get_in_memory(state, &(dir, name.clone())).unwrap_or_else(|| {
+        let live = get(state, dir)?;
+        entry_in(state, dir, name, live.is_some_and(|live| live.has_many_tombstones()))
+    })
 }
 
 /// Like [`entry`], for a caller who has read the directory's own row.
@@ -121,19 +130,20 @@ pub fn set(
     };
     let (added, gained) = counts(entry.as_ref());
     let (removed, lost) =
-        counts(swap(state, time, offset, (dir, name), entry, ending, 0)?.as_ref());
+        counts(swap(state, time, offset, (dir, name.clone()), entry, ending, 0)?.as_ref());
 
-    let Live { mut version, entries, names_lost, parent, access_since } = existing(state, dir)?;
-    keep_mtime_until(state, time, dir, &mut version)?;
-    let directory = &mut version.value;
+    let mut live = existing(state, dir)?;
+    keep_mtime_until(state, time, dir, &mut live.version)?;
+    let directory = &mut live.version.value;
     // A transaction can settle after a later change to another name. The mtime must move even so.
     directory.changed = time.max(directory.changed.next());
     directory.ctime = offset.date_of(directory.changed);
     directory.times.mtime_ns = times_at(directory.ctime).mtime_ns;
     directory.subdirectories = directory.subdirectories.map(|count| count + gained - lost);
-    let (entries, names_lost) =
-        (entries + added - removed, names_lost + u64::from(added < removed));
-    DIRS.put(state, &dir, &Live { version, entries, names_lost, parent, access_since });
+    live.entries = live.entries + added - removed;
+    live.names_lost += u64::from(added < removed);
+    super::differences::index(state, dir, &mut live, (added > removed).then_some((time, name)))?;
+    DIRS.put(state, &dir, &live);
     Ok(())
 }
 
@@ -186,7 +196,8 @@ fn swap(
 ) -> Result<Option<Entry>, KvError> {
     let (dir, old) = (key.0, ENTRIES.get_alone(state, &key)?);
     let counted = old.as_ref().map(|old| Item::of_entry(&old.entry));
-    usage::note(state, dir, (Counted::Entries, &key), counted, entry.as_ref().map(Item::of_entry))?;
+    let new = entry.as_ref().map(Item::of_entry);
+    let listed = usage::change(state, (Counted::Entries, &key), counted, new)?;
     let replaced_by = match (&old, &entry, &ending) {
         (Some(_), Some(Entry::File(new)), Ending::Removed) => Some(new.id),
         _ => None,
@@ -205,17 +216,11 @@ fn swap(
         Some(new) => ENTRIES.put(state, &key, &new),
         None => ENTRIES.delete(state, &key),
     }
-    let Some(old) = old else { return Ok(None) };
-    let past = Past {
-        found: old.clone(),
-        ending,
-        replaced_by,
-        bulk: None,
-        shared_bytes,
-        successors: None,
-    };
-    history::add_entry(state, dir, time, key.1, past)?;
-    Ok(Some(old.entry))
+    let Some(old) = old else { return usage::count(state, dir, &[listed]).map(|()| None) };
+    let past = Past { found: old, ending, replaced_by, bulk: None, shared_bytes, successors: None };
+    let ended = history::add_entry(state, dir, time, key.1, &past)?;
+    usage::count(state, dir, &[listed, ended])?;
+    Ok(Some(past.found.entry))
 }
 
 /// Makes an empty directory. The coordinator has seen to it that no directory has ever had that id.
@@ -288,13 +293,14 @@ fn next_version(
     dir: DirId,
     change: impl FnOnce(Directory) -> Directory,
 ) -> Result<(), KvError> {
-    let Live { version: old, entries, names_lost, parent, access_since } = existing(state, dir)?;
+    let live = existing(state, dir)?;
+    let Live { version: old, access_since, .. } = live;
     history::add_dir(state, dir, time, &old);
     let (changed, access) = (time.max(old.value.changed), old.value.access);
     let value = Directory { changed, ctime: offset.date_of(changed), ..change(old.value) };
     let access_since = if value.access == access { access_since } else { time };
     let version = Timed { time, value };
-    DIRS.put(state, &dir, &Live { version, entries, names_lost, parent, access_since });
+    DIRS.put(state, &dir, &Live { version, access_since, ..live });
     Ok(())
 }
 
@@ -327,6 +333,7 @@ fn empty(time: Time, ctime: Date, parent: DirId, access: Access) -> Live {
         names_lost: 0,
         parent: Timed { time, value: parent },
         access_since: time,
+        indexed_since: None,
     }
 }
 

@@ -19,7 +19,7 @@ use tidewater_protocol::{DirId, Directory, Entry, File, FileId, Name, Time, Time
 
 use super::dirs::Live;
 use super::held::{self, Awaited};
-use super::usage::{self, Counted, Item};
+use super::usage::{self, Counted, Item, ItemChange};
 use crate::Inspection;
 use crate::key::InnerName;
 use crate::table::{Cell, Table, due_keys};
@@ -101,21 +101,22 @@ impl Ending {
     }
 }
 
-pub fn add_entry(
+/// Returns what the caller must [count](usage::count).
+pub(super) fn add_entry(
     state: &mut dyn State,
     dir: DirId,
     until: Time,
     name: Name,
-    past: Past,
-) -> Result<(), KvError> {
+    past: &Past,
+) -> Result<Option<ItemChange>, KvError> {
     let found = &past.found;
     assert!(found.since < until, "the versions of one name are in the order of their times");
     let listed = Timed { time: found.since, value: Listed::from(found) };
     BY_TIME.put(state, &((dir, class_of(found, until)), until, name.clone()), &listed);
     let key = (dir, InnerName(name.clone()), until);
-    PAST_ENTRIES.put(state, &key, &past);
+    PAST_ENTRIES.put(state, &key, past);
     ENDED.put(state, &(until, dir, Some(name)), &());
-    usage::note(state, dir, (Counted::History, &key), None, Some(Item::of_past(&past)))
+    usage::change(state, (Counted::History, &key), None, Some(Item::of_past(past)))
 }
 
 /// The names whose versions have ended after `time`, oldest first. `None` stands for a directory's own version.
@@ -124,6 +125,25 @@ pub fn ended_after(
     time: Time,
 ) -> impl Iterator<Item = Result<(DirId, Option<Name>), KvError>> {
     ENDED.scan(state, &(), &time.next()).map(|row| row.map(|((_, dir, name), ())| (dir, name)))
+}
+
+/// The first `rows` versions in `dir` that have ended after `time`, of each class: when each ended, and its name.
+pub fn ends_in(
+    state: &dyn State,
+    dir: DirId,
+    time: Time,
+    rows: usize,
+) -> Result<Vec<Vec<(Time, Name)>>, KvError> {
+    let of_class = |class| {
+        let ended = BY_TIME.scan(state, &(dir, class), &time.next()).take(rows);
+        ended.map(|row| row.map(|((_, until, name), _)| (until, name))).collect()
+    };
+    (0..LIFETIMES.len() as u8).map(of_class).collect()
+}
+
+/// Has pruning come to a name that was added at `time`. Its absence is a version that has no row.
+pub fn end_absence(state: &mut dyn State, dir: DirId, time: Time, name: Name) {
+    ENDED.put(state, &(time, dir, Some(name)), &());
 }
 
 fn class_of(found: &Found, until: Time) -> u8 {
@@ -463,7 +483,10 @@ pub fn prune(
             (until, dir, None) => drop_dir(state, dir, until)?,
             (until, dir, Some(name)) => {
                 let version = Removed { dir, name, until };
-                let Some(past) = get(state, &version)? else { continue };
+                let Some(past) = get(state, &version)? else {
+                    super::differences::prune(state, dir, until, version.name);
+                    continue;
+                };
                 note_pruned(state, &version, &past)?;
                 let is_owner = past.ending == Ending::Removed;
                 if holds_replaced && past.awaits().is_some() {

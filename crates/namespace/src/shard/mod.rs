@@ -13,6 +13,7 @@
 mod breaks;
 pub mod changes;
 mod conditions;
+pub mod differences;
 mod dirs;
 mod files;
 mod first_page;
@@ -37,6 +38,7 @@ mod tails;
 mod unfinished;
 mod uptime;
 pub mod usage;
+mod whole;
 mod write;
 mod youngest;
 
@@ -65,12 +67,13 @@ use intents::Intents;
 use leases::Leases;
 pub use position::Position;
 pub use queries::Query;
-pub use read::{Detached, Polled, Reading};
+pub use read::{Cleared, Detached, Polled, Reading};
 use sharing::LastLoss;
 use snapshots::parts::{PartStep, Parts};
 use snapshots::{builds, catalog};
 use unfinished::Space;
 pub use uptime::{Moment, Uptime};
+pub use whole::WholeDirectory;
 
 const REPORTED_TERM_JUMP: Cell<u64> = Table::new(b'R');
 
@@ -328,6 +331,11 @@ impl Shard {
     /// The term of the last [`Command::TermJumpReported`], or zero.
     pub fn reported_term_jump(&self) -> u64 {
         self.reported_term_jump
+    }
+
+    /// The last log time after which it may have lost writes, or zero.
+    pub fn last_loss(&self) -> Time {
+        self.last_loss.get()
     }
 
     /// The records and chores.
