@@ -211,6 +211,10 @@ impl Upload {
         {
             bail!(Error::FsError(FsError::Exists, found.time));
         }
+        // A pipe, which has no mode here, or a long file can outlast the retention period.
+        if source_mode.is_none() || size > CHUNK_BYTES as u64 {
+            writer.note_implied_parents().await?;
+        }
         upload(from, size, &mut writer, &self.bar).await?;
         Ok(writer.close().await.map(drop)?)
     }

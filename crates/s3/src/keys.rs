@@ -9,7 +9,7 @@ use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE, Engine};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater_client::{
-    Change, Client, ClusterFile, Entry, Error, FsError, InodeNumber, Kind, Result, User,
+    Change, Client, ClusterFile, Entry, Error, FileId, FsError, InodeNumber, Kind, Result, User,
 };
 use tidewater_net::Signed;
 use tidewater_protocol::Role;
@@ -41,6 +41,10 @@ pub struct Key {
     pub created: u64,
     /// The inode number of its file. A copy or a restored version has another, and is no key. Release 0.2.0 left it out.
     inode: Option<InodeNumber>,
+    /// The redacted id of its file's first version. It ends once that is written to or moved, so no revocation depends on
+    /// room for another file. Keys from before 0.3.0 have none.
+    #[serde(default)]
+    version: Option<FileId>,
 }
 
 /// The file of a key, as it was read.
@@ -50,6 +54,8 @@ pub(crate) struct KeyFile {
     inode: InodeNumber,
     /// A file that has been restored is not.
     is_first_version: bool,
+    /// Its redacted id, unless it has been moved, appended to or restored.
+    untouched_version: Option<FileId>,
 }
 
 /// A key's file, as JSON.
@@ -85,6 +91,7 @@ impl Keys {
         let key = Key {
             access_key,
             inode: Some(writer.first_version(0).inode.number()),
+            version: Some(writer.id().redacted()),
             secret_key: BASE64_URL_SAFE.encode(rand::random::<[u8; 30]>()).replace('-', "x"),
             user,
             read_only,
@@ -98,6 +105,8 @@ impl Keys {
             certificate: BASE64_STANDARD.encode(signed.certificate),
             signature: BASE64_STANDARD.encode(signed.signature),
         };
+        // A restore sets this, and so can be told from the first save.
+        writer.set_continues_overwrite(false);
         writer.set_mode(0o600).set_change(Change { uid: Some(key.user.uid), ..Change::default() });
         writer.write(serde_json::to_vec(&record).expect("it is plain data")).await?;
         writer.close().await.map(|_| key)
@@ -165,11 +174,18 @@ impl Keys {
                 return Ok(None);
             }
             let (inode, is_first_version) = (file.inode().number(), file.inherited.is_none());
-            let owner = file.access.uid;
+            let is_untouched = file.moved_size == 0 && file.tail.is_none() && !file.is_overwrite;
+            let (untouched_version, owner) =
+                (is_untouched.then(|| file.id.redacted()), file.access.uid);
             let bytes = self.client.open_found(found).await?.read_to_end().await?;
             let is_revoked =
                 names_no_inode(&bytes) && self.has_tombstone(access_key, owner).await?;
-            Ok((!is_revoked).then_some(KeyFile { bytes, inode, is_first_version }))
+            Ok((!is_revoked).then_some(KeyFile {
+                bytes,
+                inode,
+                is_first_version,
+                untouched_version,
+            }))
         };
         match read.await {
             Err(Error::FsError(..)) => Ok(None),
@@ -196,7 +212,8 @@ impl Keys {
         let is_allowed = role.speaks_for(&key.user)
             && (key.read_only || !matches!(role, Role::ReadOnly(_)))
             && !self.client.map().revoked.contains(&serial);
-        let is_original = key.inode.map_or(file.is_first_version, |it| it == file.inode);
+        let is_original = key.inode.map_or(file.is_first_version, |it| it == file.inode)
+            && key.version.is_none_or(|it| Some(it) == file.untouched_version);
         (is_allowed && is_original && key.access_key == access_key).then_some(key)
     }
 }

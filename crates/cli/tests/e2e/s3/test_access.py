@@ -106,6 +106,12 @@ class Keys(Case):
         with self.refused("InvalidAccessKeyId"):
             s3.list_buckets()
         tidewater(*alice, "put", "--replace", "-", path, stdin=record)
+        with self.refused("InvalidAccessKeyId"):
+            s3.list_buckets()
+
+        key = new_key(*alice)
+        name, path, s3 = key["access_key"], f"/.s3/keys/{key['access_key']}", self.gateway.client(key)
+        record = tidewater(*alice, "cat", path)
         s3.list_buckets()
         tidewater("s3", "key", "revoke", name)
         tidewater(*alice, "put", "--replace", "-", path, stdin=record, code=1)
