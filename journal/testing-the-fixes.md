@@ -64,15 +64,25 @@ The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full q
 | A purge in seed 5 of `the_counts_stay_right_while_nodes_fail` left a version | A bug, and mended: 3400 |
 | A writer in `racing_replacements_never_mix` got `ESTALE` once | Probably 3420, which is mended. The run left no trace |
 
+## Leads that were followed later
+
+| Lead | Outcome |
+|---|---|
+| One of 1,675 files did not match | **It cannot be settled.** That sentence is all that was kept: not the file, the checker or the kind of mismatch. The same tester found [3060](bugs/3060-import-in-a-rebuilt-region-skipped-its-lost-files.md) and [3064](bugs/3064-lost-files-missed-what-a-restore-left-unreadable.md), each of which leaves a listed file unreadable, but nothing ties it to those. Keep the record of an alarm |
+| Five alarms were put down to 1935, and one was inspected | Likewise. [4420](bugs/4420-a-killed-writer-was-saved-once-when-the-mount-lacked-descriptors.md) also saves a killed writer's half, so they need not all have been 1935 |
+| The quota's collector may erase what a walk needs just after a cut | Not seen in 108 simulated cuts, which began 200 to 945 ms after a walk and lasted 3 to 14 s. A reported hold stands while its region is away. By reading, one that was not yet reported can lose a race of half a second at the cut's end, and the walk then says "purged" |
+| `cat` of a log with a lost append stops one readable append early | True: 5,000 of 10,000 bytes in the script of 115. The piece that it reads at a time fails as a whole. It exits with 75 after a true prefix, and `restore --at` gives all that is safe, so no promise is broken |
+| With a full quota on `/`, root cannot revoke a moved S3 key | True, and mended: [4500](bugs/4500-revoking-a-moved-key-needed-room.md) |
+| `fs.copy(recursive=True)` skips files that move meanwhile | True, and mended: 4002 |
+
 ## Leads that nobody has tried
 
 - Seed 3 of `reaping_races_moves…` once left a shard without a leader, on a build from before the fixes of 2403 to 2412.
 - With `region_grace` at 5 s, listings said "retry" in two long cuts, which is near 2311.
 - A drain and copying stuck once for over 2.5 minutes, in a cluster of both releases with promotions during drains. About 20 more tries did not repeat it. In those runs `check` sometimes exited with 1, and passed at each end.
-- Other code than the quota's collector may trust a birth that is dated ahead (3301): `restore --at`, `lost-files`, and audits after a restart. That collector may also erase what a walk needs just after a cut.
+- Other code than the quota's collector may trust a birth that is dated ahead (3301): `restore --at`, `lost-files`, and audits after a restart.
 - `Pass::keep` leaves out long joins for snapshots. After one restore, `check` named appended bytes that belong to no entry.
-- `cat` of a log with a lost append stops one readable append early. Such a log cannot be restored after the retention if it was moved by `ln` and `rm`.
-- With a full quota on `/`, root cannot revoke an S3 key whose file was moved away. By reading, `fs.copy(recursive=True)` skips files that move meanwhile.
+- A log with a lost append cannot be restored after the retention if it was moved by `ln` and `rm`.
 - A failed `fs.transaction` saves some partitions of a DuckDB `COPY`, and pyarrow's `delete_matching` is not undone.
 
 ## Left by the refusals
@@ -82,7 +92,7 @@ Two fresh testers found nine bugs in and around these fixes: 4380 to 4382, and 4
 - **Not run against by a tester:** killed mappers (4161), the refusals of 3100, 3422 and 3423, `umount -fl`, promotion, the upgrade, and the split write request, which was only read.
 - **Fixes with no test that was seen to fail:** a note's flag that keeps an upload at a mount's exit, the wait for a first catch-up in 2419, 3440, 4010 and 4011. No test replays 4381's move from an old log.
 - **Failures that nobody has explained,** all with unoptimised builds at a load of 200 to 500. `three_regions_are_whole_after_an_upgrade_with_no_reboot…` failed once, and its output was lost. The set-up of 2419's script was refused once. Trial runs of 4260's script could not tell, ten times. One round of the audit's `retried-objects` was flagged by its older model, and its record was cut short.
-- **Wrong, with no script:** a caller outside the mount's pid namespace gets the old length from `stat` of an open bind-mounted file. 3610 still compares only lengths for old objects and range copies. A `tidewater put` that outlasts the retention loses a pruned prefix (3581). Before Linux 6.15 a mapper's death can be missed.
+- **Wrong, and at first with no script:** a `put` that outlasts the retention lost a pruned prefix (4501, mended). The old length of a bound file (4502), the metadata of a range copy (4503) and a mapper's death before Linux 6.15 (4504) are open, each with its script.
 - **Seen, not followed up:** an upload that a later mount takes up stays counted as unsaved. After another mount edits a running output in place, its own mount may not move it until the close.
 
 ## Fixes that no tester has run against

@@ -26,4 +26,27 @@
 **What was built** is `check --old-ids`, with `--rewrite`. It leaves the leak open by default, so the bug stays open. Judging a file by its inode number would give a false all-clear, since an unsalted record lives on in copies and patched versions. So the map keeps the time of the upgrade, and every id that was born before it counts. So does every slice of another record, whose id a client is not told.
 It leaves links, which cannot be changed in place, and S3 objects, since those of 0.2.0 would lose their metadata. It does not count what only history or snapshots hold. `closed_files_with_old_ids_are_named_and_get_new_ones_on_request` tests it on the cluster of 06cc586.
 
+**A third look: what a token would take.** This is all by reading, and nothing was built.
+
+Storage nodes need no token to keep the bytes secret. A block's name has its span's digest of 128 bits, so the id alone reads no block. And only `user` and `read-only` credentials matter, since a host reads everything. What an old id gives such a user:
+
+| By | Gives | Would be closed by |
+|---|---|---|
+| `GetLayout` | The digests, and so the bytes | A token. Up to four spans the entry has the layout, and the call could simply be refused |
+| A join that names the record | The bytes, in a file of the user's own | A token for each old record of the save |
+| The tail of a joined file, whose id and key follow from the file's id and the time of its save | Its extents | A token in `GetExtents`, `GetTailAt` and every `SliceKey`, which storage nodes pass on |
+| `ReadBlock` with a digest that is worked out from a guess | Whether a span has exactly those bytes | Only a check on the storage nodes |
+| The inode's secret, which is a hash of the id | The file's lock | A token in every lock |
+
+The shard that lists a file and its home share nothing secret, and neither do any two metadata nodes. We looked for a design without a new secret in the registry:
+
+| Option | Why not |
+|---|---|
+| The node that answers a lookup fetches the layout and sends it along | Each `stat` of a long file would wait for its home and carry its whole layout, and a page of a snapshot would have no bound |
+| The home looks the name up again for the caller | A reader has only the entry. It may have come from a snapshot, from the history or from a name that has since gone |
+| The nodes remember to whom they have shown an id | A restart would refuse rightful readers |
+
+So the fix is a secret in the registry, a token wherever an entry or an extent is redacted, and five checks. The first three would keep the bytes secret, and leave the bug open for the other two.
+One reply that lacked its token would shut a user out of their own old files, and no stored cluster of the tests was made to show that. It needs such a cluster first, and a time when the read path is not being rewritten.
+
 **Test.** `crates/protocol/src/version.rs`.

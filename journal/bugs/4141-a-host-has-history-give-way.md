@@ -8,6 +8,14 @@
 With this credential, then, no design has all three of these: a job rewrites a file for ever; its quota bounds the disk that it takes; every version lasts for the retention period.
 The first makes versions without limit, and the second has room for only some. A design can only choose which are erased.
 
+That leaves one choice for a write that needs such room: purge, or refuse. Take any file below a limit on bytes. Its owner's mount may remove it and write until the quota is full, and a host can send the same calls at the same times.
+So a rule that saves this file from the host refuses its owner's mount too, and that holds of each file there. **The narrowest refusal that ends the bug is the whole of W4, for every mount and gateway.** No rule by owner, age or place is narrower and still ends it.
+
+**Decision.** We keep W4, and the bug stays a known issue. Refusing is our rule where a silent outcome would lose what was confirmed as saved. Here a holder of the owner's rights has removed the file, and a quota's documented price is that removed files give way.
+The refusal would stop every job that rewrites a checkpoint, for up to the retention period and with no way out from its machine. An admin who wants that safety can limit files alone.
+
+Files outside every quota are another matter, since nobody has accepted that price for them. The last two rows would save those, and no others.
+
 | Option | Against |
 |---|---|
 | Refuse a host's write the room of history | A job on a mount that rewrites a checkpoint stops until the retention has passed |
@@ -16,6 +24,8 @@ The first makes versions without limit, and the second has room for only some. A
 | The same, only for what was saved outside any quota | It needs a mark on every file, and leaves every team's own directory exposed |
 | The same, only for what had lived for the retention period | Built, and taken out: see below |
 | A proof of each user's identity that a host cannot forge, as Kerberos gives NFS | It alone would end the bug, for users who have no job on that host. It needs a credential for each user on each mount |
+| What came in from outside within the retention period does not give way to a write | The history leads only forwards, so a moved file needs a mark, as does a directory that is moved or counted there. Whoever stages files elsewhere and moves them in gets `EDQUOT`. Not built |
+| A host's move into a quota gives `EXDEV`, as with XFS's project quotas | `mv` would copy, and the original keep its history. But such a move is then no longer atomic, which the brief demands. Not built |
 
 ## Sparing old versions
 
