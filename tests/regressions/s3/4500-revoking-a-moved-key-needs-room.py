@@ -11,7 +11,7 @@ from rig import BINARY, Cluster, given, promise, within
 RETURNS = [
     "mv aside $KEY",
     "mv aside $KEY && echo >> $KEY",
-    "mv aside $KEY && text=$(cat $KEY) && printf %s \"$text\" > $KEY",
+    'mv aside $KEY && text=$(cat $KEY) && printf %s "$text" > $KEY',
     "mv aside $KEY && truncate -s +1 $KEY && truncate -s -1 $KEY",
     "mv aside $KEY && echo other > $KEY && $TIDEWATER restore /.s3/keys/${KEY##*/}",
     "ln aside $KEY",
