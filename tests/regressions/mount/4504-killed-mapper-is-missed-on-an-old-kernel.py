@@ -34,7 +34,8 @@ print("stored", flush=True), input()
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 2) as c:
     mount = c.mount(under=[sys.executable, "-ISc", WITHOUT_PIDFDS])
     c.run("put", "-", "/f", data=b"old")
-    writer = subprocess.Popen([sys.executable, "-ISc", WRITER], cwd=mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    command = [sys.executable, "-ISc", WRITER]
+    writer = subprocess.Popen(command, cwd=mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     given(writer.stdout.readline() == b"stored\n", "the writer has failed")
     c.mounts[mount].send_signal(signal.SIGSTOP)
     os.waitpid(c.mounts[mount].pid, os.WUNTRACED)
