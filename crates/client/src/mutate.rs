@@ -20,6 +20,7 @@ use crate::abandoned::UnderWay;
 use crate::error::answered;
 use crate::retry::Purpose;
 use crate::rewind::Era;
+use crate::turn::dated_back;
 use crate::walk::Walk;
 use crate::{Client, Error, Result, WriteOptions};
 
@@ -102,6 +103,7 @@ impl Walk<'_> {
             true => None,
         };
         let mut request = self.client.request(op, self.deadline).await?;
+        request.id = dated_back(request.id, self.waited_for_turn);
         conditions.extend(self.detours.iter().cloned().map(Condition::Path));
         (request.conditions, request.extras) = (conditions, extras);
         request.spares_history = options.spares_history();
@@ -245,7 +247,12 @@ impl Client {
                     self.refresh_aside();
                     retry.recover(RpcError::Behind, 1).await?;
                 }
-                Err(Error::Refused(it @ RpcError::Deferred { .. })) => retry.recover(it, 1).await?,
+                Err(Error::Refused(it @ RpcError::Deferred { .. })) => {
+                    retry.recover(it, 1).await?;
+                    let id = self.new_request_id(deadline).await?;
+                    request.id = dated_back(id, id.first_sent.since(request.id.first_sent));
+                    continue;
+                }
                 Ok(Timed { value: Err(FsError::TooLate), .. }) => {
                     retry.recover(RpcError::Behind, 2).await?
                 }

@@ -64,6 +64,8 @@ pub(crate) struct Walk<'a> {
     pub detours: Vec<Detour>,
     /// Whether a write has done so, and its outcome is therefore that of the whole path.
     pub has_written: bool,
+    /// How long its write has [waited](crate::turn) before the walk began.
+    pub waited_for_turn: std::time::Duration,
     /// Whether it has waited for what the primary had done when it began.
     has_caught_up: bool,
     began_in_primary: bool,
@@ -102,6 +104,7 @@ impl<'a> Walk<'a> {
             in_doubt: None,
             detours: Vec::new(),
             has_written: false,
+            waited_for_turn: Default::default(),
             has_caught_up: false,
             began_in_primary: client.is_in_primary(),
             follows_skip: client.has_skipped_catch_up(),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_protocol::lease::Lease;
@@ -73,6 +74,8 @@ pub struct Writer {
     /// The directory whose quotas are asked as the file grows, so that one which cannot fit is not uploaded in vain.
     asks_quotas_of: Option<(DirId, Name)>,
     is_over_quota: bool,
+    /// How long it waited for its turn before it stored its first block, once it has asked.
+    waited_for_turn: Option<Duration>,
 }
 
 impl Client {
@@ -131,6 +134,7 @@ impl Client {
             in_doubt: Some(Box::new(request)),
             asks_quotas_of: None,
             is_over_quota: false,
+            waited_for_turn: None,
         })
     }
 
@@ -253,6 +257,7 @@ impl Writing<'_> {
             in_doubt: None,
             asks_quotas_of: Some((place.dir.id, place.name.clone())),
             is_over_quota: false,
+            waited_for_turn: None,
         })
     }
 
@@ -522,6 +527,11 @@ impl Writer {
             self.is_over_quota = false;
         }
         self.require_whole()?;
+        if self.waited_for_turn.is_none() && wanted.bytes > MAX_INLINE_BYTES as u64 {
+            self.upload.begin_step()?;
+            let turn = Box::pin(self.client.await_turn(self.id.home())).await;
+            self.upload.end_step(turn.map(|waited| self.waited_for_turn = Some(waited)))?;
+        }
         self.upload.write(bytes).await
     }
 
@@ -834,6 +844,7 @@ impl Writer {
     async fn send(&mut self, contents: &NewContents) -> Result<Timed<Option<Made>>> {
         let mut walk = self.client.walk_to_write(&self.path)?;
         walk.options = &self.options;
+        walk.waited_for_turn = self.waited_for_turn.unwrap_or_default();
         let source = self
             .link_of
             .as_deref()

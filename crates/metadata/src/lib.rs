@@ -175,6 +175,7 @@ impl MetadataServer {
             inspect::routes,
             primary::routes,
             writes::routes,
+            gate::routes,
             layouts::routes,
             slices::routes,
             links::routes,

@@ -127,6 +127,7 @@ methods! {
     14 ListRemoved: Reader,
     15 GetLayout: Reader,
     16 Mutate: Reader,
+    109 AwaitTurn: Writer,
     17 LookupByPath: Reader,
     18 ListByPath: Reader,
     19 Trace: Meta,

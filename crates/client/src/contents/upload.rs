@@ -93,13 +93,13 @@ impl Upload {
     }
 
     /// If the caller drops its future before [`Upload::end_step`], the upload stays broken.
-    fn begin_step(&mut self) -> Result<()> {
+    pub fn begin_step(&mut self) -> Result<()> {
         self.broken.clone().map_or(Ok(()), Err)?;
         self.broken = Some(FsError::Invalid.into());
         Ok(())
     }
 
-    fn end_step(&mut self, result: Result<()>) -> Result<()> {
+    pub fn end_step(&mut self, result: Result<()>) -> Result<()> {
         self.broken = result.clone().err();
         result
     }

@@ -5,23 +5,23 @@ use tidewater_protocol::lease::{Leased, read_only_account};
 use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{FsError, GroupId, Role, RpcError};
 
-use crate::gate::Pass;
+use crate::gate::{Entrant, Pass};
 use crate::node::{Node, authorize, permit};
 
 /// A request that may go on. It counts against its caller's share of this node until this is dropped.
-pub struct Valid<'a> {
+pub struct Valid {
     /// The group that decides it.
     pub group: GroupId,
     _charges: Vec<Charge>,
-    _pass: Option<Pass<'a>>,
+    _pass: Option<Pass>,
 }
 
 /// The inner error is the outcome of a request that is wrong whatever the tree holds, so a repeat gets it too.
-pub async fn validate<'a>(
-    node: &'a Node,
+pub async fn validate(
+    node: &Node,
     context: &Context,
     request: &mut Mutate,
-) -> Result<Result<Valid<'a>, FsError>, RpcError> {
+) -> Result<Result<Valid, FsError>, RpcError> {
     authorize(context, &request.user)?;
     crate::quotas::authorize_limits(context, &request.user, &request.op)?;
     node.callers.count_write(&context.role, context.line.machine(), request);
@@ -30,9 +30,12 @@ pub async fn validate<'a>(
     if let Err(no) = tidewater_namespace::validate(request, &node.map.read()) {
         return Ok(Err(no));
     }
-    let enter = || node.gate.admit(request, node.regions.least_round_trip());
-    let _pass = context.role.node().is_none().then(enter).transpose()?;
     let group = request.group(node.shards);
+    let _pass =
+        match Entrant::of(request, group, node.now()).filter(|_| context.role.node().is_none()) {
+            Some(write) => Some(node.gate.admit(write, node.regions.least_round_trip()).await?),
+            None => None,
+        };
     let _charges = node.bind_to_ancestors(context, request).await?;
     node.confirm_blocks(context, group, &mut request.op).await?;
     crate::slices::resolve_aliases(node, &mut request.op).await?;

@@ -18,7 +18,7 @@ pub use self::condition::{Condition, Detour, DirCondition};
 pub use self::file::{AccessChanges, MoveTo, NewContents, NewFile, Opened};
 pub use self::mutation::{Advice, Mutation};
 pub use self::op::{Onto, Op, StreamEnd};
-pub use self::request::{Extras, Mutate, Receipt};
+pub use self::request::{AwaitTurn, Extras, Mutate, Receipt};
 use crate::{ClientId, DirId, FsError, Name, Time, Timed, Version};
 
 /// How long after a request was first sent its outcome is kept. An older one is never run.
@@ -39,7 +39,8 @@ pub enum Made {
 /// The identity of one mutation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId {
-    /// The cluster time, as the client reckoned it, when it first sent the request.
+    /// The cluster time, as the client reckoned it, when it first sent the request, or up to a minute earlier if the write has been
+    /// waiting for its turn.
     pub first_sent: Time,
     /// The client.
     pub client: ClientId,

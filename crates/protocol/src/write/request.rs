@@ -98,6 +98,17 @@ impl Mutate {
     }
 }
 
+/// Waits at a crowded metadata node until a save by `user` would be admitted. A client asks that before it stores a new file's
+/// blocks. It may be [deferred](crate::RpcError::Deferred), and it promises nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitTurn {
+    /// Whose turn.
+    pub user: User,
+    /// When the client first asked.
+    pub since: Time,
+}
+call!(AwaitTurn => ());
+
 /// What few requests add to their operations.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extras {
