@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tidewater_client::{self as client, Client};
+use tidewater_client::{self as client, Client, out_of_line};
 use tidewater_protocol::NodeKind;
 use tidewater_protocol::node::FindMetadata;
 
@@ -138,22 +138,22 @@ impl Job {
         let mut roams = |one_in| roaming.filter(|_| dice.random_ratio(1, one_in));
         let checked = match op {
             Op::Stat => match roams(STATS_PER_ROAMING) {
-                Some(roaming) => roaming.stat(&self.client, dice).await,
+                Some(roaming) => out_of_line(|| roaming.stat(&self.client, dice)).await,
                 None => self.stat(dice).await,
             },
             Op::StatMissing => match roams(MISSES_PER_ROAMING) {
-                Some(roaming) => roaming.stat_old_path(&self.client, dice).await,
+                Some(roaming) => out_of_line(|| roaming.stat_old_path(&self.client, dice)).await,
                 None => self.stat_missing(dice).await,
             },
             Op::Open => self.open(dice).await,
-            Op::List => self.list(dice).await,
+            Op::List => out_of_line(|| self.list(dice)).await,
             Op::Lookup => self.lookup(dice).await,
-            Op::Read | Op::ReadRange => Box::pin(self.read(op, dice, meter)).await,
+            Op::Read | Op::ReadRange => out_of_line(|| self.read(op, dice, meter)).await,
             Op::MoveDirectory => match roaming.and_then(|roaming| roaming.claim(dice)) {
-                Some(claim) => Box::pin(claim.move_on(&self.client)).await,
-                None => return (Op::Stat, self.stat(dice).await),
+                Some(claim) => out_of_line(|| claim.move_on(&self.client)).await,
+                None => return (Op::Stat, out_of_line(|| self.stat(dice)).await),
             },
-            _ => return Box::pin(self.change(op, dice, meter)).await,
+            _ => return out_of_line(|| self.change(op, dice, meter)).await,
         };
         (op, checked)
     }

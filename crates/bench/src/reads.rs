@@ -65,7 +65,7 @@ impl Job {
         }
         for (file, (name, entry)) in files.zip(page.entries) {
             match entry {
-                Listed::File(stat) if name.as_bytes() == Tree::name(file).as_str().as_bytes() => {
+                Listed::File(stat) if name.as_bytes() == Tree::name(file).as_bytes() => {
                     tree.check(file, &Stat::of_file(stat, page.time))?;
                 }
                 _ => return Err(Fault::Wrong(format!("{path}: lists a stray {name:?}"))),

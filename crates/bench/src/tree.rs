@@ -3,7 +3,6 @@
 //! Files are numbered through the directories in turn. A directory's number is also its rank in the
 //! traffic, and its digits are its path.
 
-use std::fmt::Write;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -153,7 +152,8 @@ impl Tree {
         // The lowest digit comes first, so that the hottest directories are not siblings.
         let mut digits = directory;
         for _ in 0..levels {
-            write!(path, "/dir-{}", digits % self.fan_out).expect("a string takes any text");
+            path.push_str("/dir-");
+            push_decimal(&mut path, digits % self.fan_out);
             digits /= self.fan_out;
         }
         path
@@ -213,10 +213,22 @@ impl Tree {
     }
 }
 
+/// Several times quicker than `write!`.
+fn push_decimal(text: &mut String, number: u64) {
+    if number >= 10 {
+        push_decimal(text, number / 10);
+    }
+    text.push(char::from(b'0' + (number % 10) as u8));
+}
+
 /// A name that takes no allocation, since a listing is checked against hundreds.
 pub(crate) struct FileName([u8; 17]);
 
 impl FileName {
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     pub fn as_str(&self) -> &str {
         std::str::from_utf8(&self.0).expect("it is letters and digits")
     }

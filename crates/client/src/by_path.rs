@@ -2,7 +2,7 @@
 
 use tidewater_protocol::by_path::{ByPath, PathRead, Walked};
 use tidewater_protocol::read::Scope;
-use tidewater_protocol::{DirId, FsError, Resolved, Timed};
+use tidewater_protocol::{DirId, FsError, GroupId, Resolved, Timed};
 
 use crate::Result;
 use crate::path::Path;
@@ -19,35 +19,48 @@ impl Walk<'_> {
         end: usize,
         read: impl FnOnce(Scope, &Path) -> Result<R, FsError>,
     ) -> Result<Option<(Resolved, Timed<R::Found>)>> {
+        let Some((shard, call)) = self.call_by_path(end, read)? else { return Ok(None) };
+        let walked = self.send(shard, &call).await?;
+        self.take_walked(end, walked)
+    }
+
+    /// The request of [`Walk::read_by_path`], if it makes one, and where that goes.
+    pub fn call_by_path<R: PathRead>(
+        &mut self,
+        end: usize,
+        read: impl FnOnce(Scope, &Path) -> Result<R, FsError>,
+    ) -> Result<Option<(GroupId, ByPath<R>)>> {
         // After a stale try the coordinator knows best, and asking it is quickest.
         if self.path.base != DirId::ROOT || self.client.past.is_some() || self.stale_tries > 0 {
             return Ok(None);
         }
-        let (reached, dir) = self.longest_cached(if self.bypasses_cache { 0 } else { end });
-        if reached == end {
+        let (known, dir) = self.longest_cached(if self.bypasses_cache { 0 } else { end });
+        if known == end {
             self.client.shared.paths.count_hit();
-            self.head_start = Some((reached, dir));
+            self.head_start = Some((known, dir));
             return Ok(None);
         }
         if self.path.first_dot_dot().is_some() || self.path.begins_with_snapshots() {
             return Ok(None);
         }
         let read = read(self.scope(Resolved::handle(DirId::ROOT)), &self.path)?;
-        self.send_path((reached, dir.id), end, read).await
+        let routing = &self.client.shared.routing;
+        let unknown = self.path.components(known..end).map(|it| self.path.bytes(&it));
+        let expected = unknown.fold(dir.id, |parent, name| parent.child(routing.cluster, name, 0));
+        Ok(Some((
+            routing.shards.of(expected).into(),
+            ByPath { names: self.path.names(end)?, read },
+        )))
     }
 
-    async fn send_path<R: PathRead>(
+    /// Takes in the reply to that.
+    pub fn take_walked<T>(
         &mut self,
-        (known, known_id): (usize, DirId),
         end: usize,
-        read: R,
-    ) -> Result<Option<(Resolved, Timed<R::Found>)>> {
+        Walked { dirs, answer }: Walked<T>,
+    ) -> Result<Option<(Resolved, Timed<T>)>> {
         let (shared, cluster) = (&self.client.shared, self.client.shared.routing.cluster);
-        let call = ByPath { names: self.path.names(end)?, read };
         let expected = |parent: DirId, name: &[u8]| parent.child(cluster, name, 0);
-        let unknown = self.path.components(known..end).map(|it| self.path.bytes(&it));
-        let shard = shared.routing.shards.of(unknown.fold(known_id, expected));
-        let Walked { dirs, answer } = self.send(shard.into(), &call).await?;
         shared.clock.saw(dirs.time);
         match answer {
             Some(answer) if self.bypasses_cache => {

@@ -20,7 +20,10 @@ const CAPACITY_BYTES: u64 = 16 << 20;
 /// A read by path takes one request with or without the cache, and a miss costs it more than a hit saves. So once misses
 /// outnumber hits by this many, only one such read in [`READS_PER_SAMPLE`] uses the cache, until one hits. Guesses.
 const MAX_CREDIT: i8 = 16;
-const READS_PER_SAMPLE: i8 = 16;
+const READS_PER_SAMPLE: i8 = 64;
+
+/// A read that would have needed the cache is worth this many misses. A guess: the main job has one in a hundred.
+const CREDIT_FOR_NEED: i8 = 2;
 
 pub(crate) struct PathCache {
     entries: Mutex<Cache<Key, (Era, Resolved), InBytes, FixedState>>,
@@ -83,7 +86,8 @@ impl PathCache {
 
     /// A read has come that takes a second request unless the cache has its directory.
     pub fn count_need(&self) {
-        self.credit.store(MAX_CREDIT, Relaxed);
+        let credit = self.credit.load(Relaxed).max(0) + CREDIT_FOR_NEED;
+        self.credit.store(credit.min(MAX_CREDIT), Relaxed);
     }
 
     /// The directory that `path` leads to as far as `end`.

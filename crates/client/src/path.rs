@@ -78,6 +78,22 @@ pub(crate) enum Ending {
     Dot,
 }
 
+/// Most paths have no more names. A guess.
+const USUAL_DEPTH: usize = 8;
+
+/// Whether `text` is names between single slashes, none of which begins with a dot, and too short to break a limit.
+/// Looking at every byte is quicker than stopping at the first bad one, as it takes many at once.
+fn is_plain(text: &[u8]) -> bool {
+    const _: () = assert!(MAX_NAME_BYTES.div_ceil(2) <= MAX_DEPTH);
+    let [first, rest @ ..] = text else { return false };
+    let begins_badly = |byte: u8| (byte == b'/') | (byte == b'.');
+    let pairs = text.iter().zip(rest);
+    text.len() <= MAX_NAME_BYTES
+        && !begins_badly(*first)
+        && !text.ends_with(b"/")
+        && !pairs.fold(false, |bad, (&byte, &next)| bad | ((byte == b'/') & begins_badly(next)))
+}
+
 impl Path {
     pub fn new(path: impl AsPath) -> Result<Path, FsError> {
         let (base, given) = path.parts();
@@ -95,6 +111,13 @@ impl Path {
         }
         let mut path =
             Path { base, text: Vec::with_capacity(given.len() + 1), ending: Ending::Dot };
+        // Most paths are in that form already, but for the slash at each end.
+        let rest = given.strip_prefix(b"/").unwrap_or(given);
+        if is_plain(rest) {
+            path.text.extend_from_slice(rest);
+            path.text.push(b'/');
+            return Ok(Path { ending: Ending::Name, ..path });
+        }
         let components = given.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
         for (depth, name) in components.enumerate() {
             if name.len() > MAX_NAME_BYTES || depth >= MAX_DEPTH {
@@ -164,10 +187,15 @@ impl Path {
 
     /// The names as far as `end`.
     pub fn names(&self, end: usize) -> Result<Vec<Name>, FsError> {
-        self.components(0..end).map(|component| self.name(&component)).collect()
+        let mut names = Vec::with_capacity(USUAL_DEPTH);
+        for component in self.components(0..end) {
+            names.push(self.name(&component)?);
+        }
+        Ok(names)
     }
 
     pub fn first_dot_dot(&self) -> Option<Range<usize>> {
+        self.text.contains(&b'.').then_some(())?;
         self.components(0..self.end()).find(|component| &self.text[component.clone()] == b"../")
     }
 
@@ -215,6 +243,9 @@ mod tests {
         let check = |given: &str, wanted| assert_eq!(Path::new((BASE, given)), wanted, "{given}");
         check("a", Ok(expected(BASE, "a/", Ending::Name)));
         check("//a/./b", Ok(expected(DirId::ROOT, "a/b/", Ending::Name)));
+        check("/a/b.c", Ok(expected(DirId::ROOT, "a/b.c/", Ending::Name)));
+        check("a//b", Ok(expected(BASE, "a/b/", Ending::Name)));
+        check(".", Ok(expected(BASE, "", Ending::Dot)));
         check("a//", Ok(expected(BASE, "a/", Ending::Slash)));
         check("a/./", Ok(expected(BASE, "a/", Ending::Dot)));
         check("a/..", Ok(expected(BASE, "a/../", Ending::Dot)));

@@ -1,16 +1,17 @@
 //! Reading one entry or one directory's attributes.
 
 use bytes::Bytes;
-use tidewater_protocol::read::{FileStat, Found, Listed, ListedInode, Lookup};
+use tidewater_protocol::by_path::{ByPath, Walked};
+use tidewater_protocol::read::{Answer, FileStat, Found, Listed, ListedInode, Lookup};
 use tidewater_protocol::{
-    Access, Contents, Date, DirId, Directory, Entry, File, FileId, FsError, InodeNumber, Kind,
-    Place, Resolved, Time, Timed, Times,
+    Access, Contents, Date, DirId, Directory, Entry, File, FileId, FsError, GroupId, InodeNumber,
+    Kind, Place, Resolved, Time, Timed, Times,
 };
 
 use crate::path::{Ending, Path};
 use crate::retry::Purpose;
 use crate::walk::{Target, Walk};
-use crate::{AsPath, Client, Error, Result};
+use crate::{AsPath, Client, Error, Result, out_of_line};
 
 /// What a file or directory is known by, wherever it moves.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -68,6 +69,13 @@ impl Stat {
     pub fn inode(&self) -> Option<InodeNumber> {
         let Id::File(id) = self.id else { return None };
         Some(self.inherited.unwrap_or_else(|| InodeNumber::of(id)))
+    }
+
+    fn of_found_file(found: &Timed<Found>) -> Stat {
+        match Listed::from(&found.value) {
+            Listed::File(file) => Stat::of_file(file, found.time),
+            Listed::Directory(_) => unreachable!("the walk steps into a directory"),
+        }
     }
 
     fn of_directory(id: DirId, Timed { time: as_of, value }: Timed<Directory>) -> Stat {
@@ -150,23 +158,35 @@ impl Client {
     }
 
     async fn stat_with(&self, path: &Path, last_link: LastLink, purpose: Purpose) -> Result<Stat> {
-        let mut walk = Walk::new(self, path, purpose);
-        loop {
-            let stat = walk.stat(last_link).await;
-            if walk.stands(&stat).await? {
-                return stat;
-            }
+        let walk = &mut Walk::new(self, path, purpose);
+        if let Some(stat) = walk.find_file_at_once(|found| Stat::of_found_file(&found)).await {
+            return stat;
         }
+        out_of_line(|| async {
+            loop {
+                let stat = walk.stat(last_link).await;
+                if walk.stands(&stat).await? {
+                    return stat;
+                }
+            }
+        })
+        .await
     }
 
     pub(crate) async fn find(&self, path: &Path, last_link: LastLink) -> Result<Timed<Found>> {
-        let mut walk = Walk::new(self, path, Purpose::Read);
-        loop {
-            let found = walk.find(last_link).await;
-            if walk.stands(&found).await? {
-                return found;
-            }
+        let walk = &mut Walk::new(self, path, Purpose::Read);
+        if let Some(found) = walk.find_file_at_once(|found| found).await {
+            return found;
         }
+        out_of_line(|| async {
+            loop {
+                let found = walk.find(last_link).await;
+                if walk.stands(&found).await? {
+                    return found;
+                }
+            }
+        })
+        .await
     }
 }
 
@@ -188,15 +208,54 @@ impl Walk<'_> {
         }
     }
 
-    async fn lookup_by_path(&mut self) -> Result<Option<(Place, Timed<Found>)>> {
+    /// The first request of a lookup that does without the cache, made before any of the walk's larger state exists.
+    /// If that finds a file or no entry, it is the only one. Otherwise its reply is left for the walk.
+    async fn find_file_at_once<T>(
+        &mut self,
+        take: impl FnOnce(Timed<Found>) -> T,
+    ) -> Option<Result<T>> {
+        if !self.bypasses_cache {
+            return None;
+        }
+        let (shard, call) = self.lookup_call().ok()??;
+        let is_final = |answer: &Answer<Found>| match &answer.value {
+            Ok(Found { entry: Entry::File(file), .. }) => file.contents.kind() != Kind::Symlink,
+            Ok(Found { entry: Entry::Directory(_), .. }) => false,
+            Err(no) => *no == FsError::NotFound,
+        };
+        match self.send(shard, &call).await {
+            Ok(Walked { dirs, answer: Some(answer) })
+                if is_final(&answer) && !self.may_have_read_too_soon() =>
+            {
+                self.client.shared.clock.saw(dirs.time);
+                Some(self.take_in(answer).map(take))
+            }
+            reply => {
+                self.first_reply = Some(Box::new(reply));
+                None
+            }
+        }
+    }
+
+    fn lookup_call(&mut self) -> Result<Option<(GroupId, ByPath<Lookup>)>> {
         if self.path.ending != Ending::Name {
             return Ok(None);
         }
         let (last, is_of_walk) = (self.path.last(), self.client.is_in_walk());
         let lookup = |scope, path: &Path| Ok(Lookup { scope, name: path.name(&last)?, is_of_walk });
-        let Some((dir, found)) = self.read_by_path(last.start, lookup).await? else {
-            return Ok(None);
+        self.call_by_path(last.start, lookup)
+    }
+
+    async fn lookup_by_path(&mut self) -> Result<Option<(Place, Timed<Found>)>> {
+        let walked = match self.first_reply.take() {
+            Some(reply) => (*reply)?,
+            None => {
+                let Some((shard, call)) = self.lookup_call()? else { return Ok(None) };
+                self.send(shard, &call).await?
+            }
         };
+        let last = self.path.last();
+        let Some((dir, found)) = self.take_walked(last.start, walked)? else { return Ok(None) };
         Ok(Some((Place { dir, name: self.path.name(&last)? }, found)))
     }
 
@@ -245,10 +304,7 @@ impl Walk<'_> {
                 self.redate(&dir, self.path.end(), directory.time);
                 Ok(Stat::of_directory(dir.id, directory))
             }
-            Reached::Entry(_, found) => match Listed::from(&found.value) {
-                Listed::File(file) => Ok(Stat::of_file(file, found.time)),
-                Listed::Directory(_) => unreachable!("the walk steps into a directory"),
-            },
+            Reached::Entry(_, found) => Ok(Stat::of_found_file(&found)),
         }
     }
 }

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_protocol::by_path::Walked;
 use tidewater_protocol::permissions::may_be_planted;
 use tidewater_protocol::read::{Answer, Found, Lookup, Resolve, Scope, StatDir};
 use tidewater_protocol::write::{Detour, Mutate};
@@ -27,7 +28,7 @@ use crate::options::{NO_OPTIONS, WriteOptions};
 use crate::path::{Ending, Path};
 use crate::retry::{Purpose, deadline_after};
 use crate::rewind::Era;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Result, out_of_line};
 
 /// The most symbolic links on one path, as in Linux.
 const MAX_LINKS: u8 = 40;
@@ -56,6 +57,8 @@ pub(crate) struct Walk<'a> {
     pub head_start: Option<(usize, Resolved)>,
     /// Whether a read by path does without the cache, since that has seldom had the directory of late.
     pub bypasses_cache: bool,
+    /// The reply to a lookup by path that was made before the walk began, and was not the end of it.
+    pub first_reply: Option<Box<Result<Walked<Found>>>>,
     /// Whether the coordinator is asked even for a single name.
     pub prefers_coordinator: bool,
     /// The request that was sent last, if its outcome is unknown.
@@ -98,12 +101,13 @@ impl<'a> Walk<'a> {
             stale_tries: 0,
             head_start: None,
             bypasses_cache: purpose == Purpose::Read && client.shared.paths.should_bypass(),
+            first_reply: None,
             prefers_coordinator: false,
             in_doubt: None,
             detours: Vec::new(),
             has_written: false,
             has_caught_up: false,
-            began_in_primary: client.is_in_primary(),
+            began_in_primary: purpose == Purpose::Write && client.is_in_primary(),
             follows_skip: client.has_skipped_catch_up(),
             era: client.era(),
             entered: Mutex::default(),
@@ -348,7 +352,9 @@ impl<'a> Walk<'a> {
         let (client, rewinds) = (self.client, self.client.era().rewinds);
         let reply = match self.purpose {
             Purpose::Read => client.call(Purpose::Read, group, call, self.deadline).await,
-            Purpose::Write => Box::pin(client.read_for_write(group, call, self.deadline)).await,
+            Purpose::Write => {
+                out_of_line(|| client.read_for_write(group, call, self.deadline)).await
+            }
         };
         let is_outdated = client.era().rewinds != rewinds && client.past.is_none();
         reply.map_err(|error| match error {
@@ -406,7 +412,7 @@ impl<'a> Walk<'a> {
     }
 
     /// Whether this try began before a skipped catch-up was made up for.
-    fn may_have_read_too_soon(&self) -> bool {
+    pub fn may_have_read_too_soon(&self) -> bool {
         self.follows_skip && self.client.past.is_none() && !self.client.is_in_primary()
     }
 
