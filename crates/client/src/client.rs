@@ -59,6 +59,7 @@ pub(crate) struct Shared {
     pub spread: Spread,
     pub detector: Detector,
     pub backoff: Backoff,
+    pub hedges: crate::hedge::HedgeBudget,
     pub paths: PathCache,
     pub snapshots: SnapshotCache,
     pub abandoned: Abandoned,

@@ -9,7 +9,7 @@ use futures::{FutureExt, TryFutureExt};
 use tidewater_net::{ClusterFile, Env, Peer, Peers, highest_of_majority};
 use tidewater_protocol::node::{FindMetadata, GetSetMark, Hello, Welcome};
 use tidewater_protocol::{
-    ClientId, ClusterMap, GroupId, Method, NodeId, NodeKind, Role, Time, User, codec,
+    ClientId, ClusterMap, GroupId, Method, NodeKind, Role, Time, User, codec,
 };
 use tokio::time::{Instant, timeout};
 
@@ -99,6 +99,7 @@ impl Client {
             spread: Spread::new(),
             detector,
             backoff: Default::default(),
+            hedges: Default::default(),
             abandoned: Default::default(),
             paths: Default::default(),
             snapshots: Default::default(),
@@ -207,7 +208,7 @@ impl Client {
     /// Asks the next node in turn for the map and the time, while the caller goes on.
     pub(crate) fn refresh_aside(&self) {
         if self.shared.routing.claim_refresh() {
-            self.greet_aside(self.peers().metadata_at(&self.shared.routing.next_informant()), None);
+            self.greet_aside(self.peers().metadata_at(&self.shared.routing.next_informant()));
         }
     }
 
@@ -255,18 +256,14 @@ impl Client {
         welcome.into_iter().flat_map(|it| it.map).for_each(|map| self.take_map(map));
     }
 
-    /// Asks `peer` for the map and the time, while the caller goes on. If it is the node `shunned`,
-    /// this is only a probe, and an answer pardons it.
-    pub(crate) fn greet_aside(&self, peer: Peer, shunned: Option<NodeId>) {
+    /// Asks `peer` for the map and the time, while the caller goes on.
+    pub(crate) fn greet_aside(&self, peer: Peer) {
         let client = self.clone();
         self.env().spawn(async move {
             let asked = Instant::now();
             let retry = client.retry(Purpose::Read, deadline_after(client.timeout));
-            let Ok(welcome) = retry.attempt(&peer, &client.hello()).await else { return };
-            match shunned {
-                // What it knows of leaders may be as old as its trouble.
-                Some(node) => client.shared.routing.pardon(node),
-                None => client.learn(welcome, asked),
+            if let Ok(welcome) = retry.attempt(&peer, &client.hello()).await {
+                client.learn(welcome, asked);
             }
         });
     }

@@ -106,7 +106,7 @@ impl Client {
         let peer = self.node_at(address);
         self.count_request();
         if peer.call_within(TIMEOUT, list).await? > self.map().version {
-            self.greet_aside(peer, None);
+            self.greet_aside(peer);
         }
         Ok(())
     }

@@ -14,7 +14,6 @@ use tidewater_protocol::{Call, GroupId, NodeId};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Client;
-use crate::detector::FIRST_LOOK;
 
 /// Where the reads of one replica set go.
 #[derive(Clone)]
@@ -59,12 +58,14 @@ impl Client {
         news: &News,
         deadline: Instant,
     ) -> Option<C::Reply> {
-        let late_at = read.repeat_at()?.min(*began + FIRST_LOOK).min(deadline);
+        let late_at =
+            read.repeat_at()?.min(*began + self.hedge_delay(read.usual_wait())).min(deadline);
         let mut timer = pin!(sleep_until(late_at));
         poll_fn(|context| match read.poll_plain_reply::<C>(context, news) {
             Poll::Ready(Some((reply, came))) => {
                 self.shared.detector.handle_waking(late_at.max(*began), came);
                 self.shared.backoff.handle_round_trip(came - *began);
+                self.shared.hedges.handle_answer();
                 Poll::Ready(Some(reply))
             }
             Poll::Ready(None) => Poll::Ready(None),

@@ -309,7 +309,20 @@ impl Peer {
 
     /// The way that reads take, while that is by datagram.
     pub fn direct(&self) -> Option<Direct> {
-        self.link.direct()
+        self.link.channel().map(Direct::new)
+    }
+
+    /// How long nearly all reads by datagram have lately taken, or zero if none goes that way. Nothing if the server has
+    /// hung up, and has answered none since.
+    pub fn usual_wait(&self) -> Option<Duration> {
+        self.link.channel().map_or(Some(Duration::ZERO), |channel| channel.usual_wait())
+    }
+
+    /// Waits for the server's port to answer an empty call, if reads go there.
+    pub async fn probe(&self) {
+        if let Some(channel) = self.link.channel() {
+            self.link.probe(&channel).await;
+        }
     }
 
     /// Sends any call as one datagram, which is never repeated. Nothing means that the call has certainly not run, and

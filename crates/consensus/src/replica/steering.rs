@@ -160,10 +160,13 @@ impl<M: Machine> Replica<M> {
 
     /// The first voter in the order of succession that is fit to lead, unless that is this one.
     fn successor(&self, cx: &Context<M>) -> Option<NodeId> {
-        let steady_ticks = if cx.must_hand_over() { 0 } else { STEADY_TICKS };
+        let is_trusted = |node| match cx.must_hand_over() {
+            true => cx.links.is_willing(node, 0),
+            false => cx.links.is_willing(node, STEADY_TICKS) && !cx.links.is_on_probation(node),
+        };
         let is_fit = |&node: &NodeId| match node == cx.me {
             true => !cx.must_hand_over(),
-            false => cx.links.is_willing(node, steady_ticks) && self.is_ready(cx, node),
+            false => is_trusted(node) && self.is_ready(cx, node),
         };
         let voters = self.wanted(cx).succession(self.group);
         let mut voters = voters.filter(|node| self.members().voters.contains(node));

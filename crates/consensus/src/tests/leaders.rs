@@ -107,6 +107,40 @@ fn stalls_of_100_ms_start_no_election_and_longer_ones_only_once() {
 }
 
 #[test]
+fn a_voter_that_runs_for_a_tenth_of_the_time_loses_its_groups_once_and_is_then_on_probation() {
+    for voters in [&[1, 2, 3][..], &[1, 2, 3, 4, 5]] {
+        let mut cluster = Cluster::found(placement(1, voters, &[]), 30, Limits::default());
+        run_with_writes(&mut cluster, 300);
+        let expected = terms(&mut cluster) + led(&cluster, 1) as u64;
+        for period in 0..80 {
+            cluster.server(1).is_paused = true;
+            run_with_writes(&mut cluster, 90);
+            cluster.server(1).is_paused = false;
+            run_with_writes(&mut cluster, 10);
+            assert!(period < 2 || is_spread_over(&cluster, &voters[1..]), "after {period}");
+        }
+        run_with_writes(&mut cluster, 4000);
+        assert_eq!(terms(&mut cluster), expected);
+        run_with_writes(&mut cluster, 2000);
+        assert!(is_spread_over(&cluster, voters));
+    }
+}
+
+#[test]
+fn voters_that_stutter_together_depose_nobody() {
+    for ids in [&[2, 3][..], &[1, 2, 3]] {
+        let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 30, Limits::default());
+        let before = terms(&mut cluster);
+        for _ in 0..20 {
+            run_with_writes(&mut cluster, 20);
+            stall(&mut cluster, ids, 80);
+        }
+        run_with_writes(&mut cluster, 500);
+        assert_eq!(terms(&mut cluster), before);
+    }
+}
+
+#[test]
 fn voters_that_stall_themselves_are_patient_with_their_leader() {
     let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 30, Limits::default());
     let before = terms(&mut cluster);

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tidewater_buffers::prefetch;
 use tidewater_protocol::{Call, codec};
@@ -44,6 +45,11 @@ impl SentRead {
     /// From when on it may have to be repeated. Nothing if it has not left yet.
     pub fn repeat_at(&self) -> Option<Instant> {
         Some(self.0.sent? + self.0.timeout)
+    }
+
+    /// How long nearly all answers on its channel have lately taken.
+    pub fn usual_wait(&self) -> Duration {
+        self.0.channel.usual_wait().unwrap_or_default()
     }
 
     /// The reply and when it came, if it brings no other `news`. After anything else the read is still open.

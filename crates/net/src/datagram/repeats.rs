@@ -161,6 +161,10 @@ impl RepeatTimer {
         Duration::from_micros(self.round_trip_us.into()) + slack
     }
 
+    pub fn usual_wait(&self) -> Duration {
+        Duration::from_micros((self.round_trip_us + 4 * self.deviation_us).into())
+    }
+
     pub fn take_early_repeat(&mut self) -> bool {
         let left = self.saved_answers.checked_sub(ANSWERS_PER_REPEAT);
         left.inspect(|&left| self.saved_answers = left).is_some()

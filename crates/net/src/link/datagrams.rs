@@ -19,8 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{Link, PING_INTERVAL, SILENCE, State};
 use crate::datagram::{
-    Channel, Direct, Ending, Event, GetTicket, News, OpenCall, Outgoing, Schedule, Signs, Step,
-    Ticket,
+    Channel, Ending, Event, GetTicket, News, OpenCall, Outgoing, Schedule, Signs, Step, Ticket,
 };
 use crate::peer::{frame, read_reply};
 use crate::{Frame, FrameKind};
@@ -182,15 +181,14 @@ impl Link {
     }
 
     /// The channel, while reads take it.
-    pub fn direct(&self) -> Option<Direct> {
+    pub fn channel(&self) -> Option<Arc<Channel>> {
         let state = self.state.lock();
-        state.channel().filter(|_| state.down.is_none()).cloned().map(Direct::new)
+        state.channel().filter(|_| state.down.is_none()).cloned()
     }
 
     /// Sends a call by datagram, and never again. Nothing means that it has certainly not run.
     pub async fn call_once(&self, call: Outgoing) -> Result<Option<(Frame, News)>, RpcError> {
-        let channel = self.state.lock().channel().cloned();
-        let Some(mut open) = channel.and_then(|it| it.call(call, Instant::now())) else {
+        let Some(mut open) = self.channel().and_then(|it| it.call(call, Instant::now())) else {
             return Ok(None);
         };
         // A probe that is late counts toward the link's silence.

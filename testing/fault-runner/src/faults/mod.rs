@@ -36,6 +36,10 @@ const LONG_S: Range<f64> = 11.0..16.0;
 const LONG_SHARE: f64 = 0.15;
 const CALM_S: Range<f64> = 0.5..2.0;
 
+/// A slow node runs once in such a period: too often for any timeout, or just often enough to come back after each.
+const SLOW_PERIODS: [Duration; 3] =
+    [Duration::from_millis(30), Duration::from_millis(100), Duration::from_millis(500)];
+
 /// How often a second node is killed or paused during a fault.
 const DOUBLE_SHARE: f64 = 0.3;
 
@@ -49,6 +53,7 @@ const EPISODES_PER_ACCIDENT: usize = 16;
 enum Card {
     Kill(NodeKind),
     Pause(NodeKind),
+    Slow(NodeKind),
     Partition(NodeKind, Way),
     Disk(NodeKind, Harm),
     Cut { primary: bool },
@@ -79,7 +84,7 @@ fn deck() -> Vec<Card> {
     let ways = [Way::Both, Way::Hearing, Way::Speaking, Way::OnePeer];
     deck.extend(ways.map(|way| Card::Partition(Meta, way)));
     for kind in [Meta, Storage] {
-        deck.extend([Card::Kill(kind), Card::Pause(kind)]);
+        deck.extend([Card::Kill(kind), Card::Pause(kind), Card::Slow(kind)]);
         deck.extend(Harm::ALL.map(|harm| Card::Disk(kind, harm)));
     }
     for primary in [true, false] {
@@ -157,6 +162,7 @@ impl<'a> Nemesis<'a> {
             Card::Restart { primary } => self.restart(self.region(primary)).await?,
             Card::Kill(kind)
             | Card::Pause(kind)
+            | Card::Slow(kind)
             | Card::Partition(kind, _)
             | Card::Disk(kind, _) => {
                 let mut victim = self.aim(kind).await?;
@@ -183,6 +189,16 @@ impl<'a> Nemesis<'a> {
                 self.during("pause", name, self.linger()).await?;
                 dev.signal(name, Signal::CONT)
             }
+            Card::Slow(_) => {
+                let slow = async {
+                    tokio::select! {
+                        ended = self.linger() => ended,
+                        failed = self.stutter(node) => failed,
+                    }
+                };
+                self.during("slow", name, slow).await?;
+                dev.signal(name, Signal::CONT)
+            }
             _ => {
                 let dead = async {
                     self.stage.kill(node).await?;
@@ -190,6 +206,17 @@ impl<'a> Nemesis<'a> {
                     self.boot(node).await
                 };
                 self.during("kill", name, dead).await
+            }
+        }
+    }
+
+    /// Lets a node run for a tenth of the time. It returns only with an error.
+    async fn stutter(&self, node: &DevNode) -> Result<()> {
+        let period = self.pick(&SLOW_PERIODS);
+        loop {
+            for (signal, tenths) in [(Signal::STOP, 9), (Signal::CONT, 1)] {
+                self.stage.dev.signal(&node.name, signal)?;
+                sleep(period * tenths / 10).await;
             }
         }
     }

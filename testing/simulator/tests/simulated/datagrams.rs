@@ -144,7 +144,7 @@ fn a_client_that_has_lived_a_while_leaves_a_paused_node_for_its_standby() {
             node.machine.set_paused(false);
             sleep(Duration::from_secs(2)).await;
         }
-        assert!((100 * MS..160 * MS).contains(&longest), "{longest:?}");
+        assert!((20 * MS..60 * MS).contains(&longest), "{longest:?}");
         Ok(())
     });
 }

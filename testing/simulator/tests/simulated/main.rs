@@ -41,6 +41,7 @@ mod repeats;
 mod restored_loops;
 mod rounds;
 mod seeds;
+mod slow_nodes;
 mod slow_ways;
 mod spreading;
 mod starting;

@@ -1,0 +1,184 @@
+//! Sending a late read to a second node too, and keeping to whichever answers first.
+//!
+//! This is a *hedged request*. Both copies name the time that the client has seen, so either answer keeps it from going back.
+//! The second goes only where the client has a ticket, so it costs a datagram and no dial. A node that loses the race is
+//! shunned until it has passed a probe.
+//!
+//! If all nodes are short of time, hedges only add to that. So they have a budget, which only answers from a node with time
+//! to spare refill. See journal/slow-nodes.md.
+
+use std::future::pending;
+use std::pin::pin;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::Duration;
+
+use tidewater_net::Peer;
+use tidewater_net::datagram::SentRead;
+use tidewater_protocol::{Call, GroupId, NodeId, RpcError};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::detector::SILENCE_LIMIT;
+use crate::retry::{Heard, Purpose, deadline_after};
+use crate::{Client, out_of_line};
+
+/// A read is hedged once it has taken longer than reads at its node lately have, but within these limits, which come on top of
+/// the distance. The first is twice the bound of a `stat`. The second leaves half of the 100 ms that a fault may cost a read.
+const MIN_DELAY: Duration = Duration::from_millis(20);
+const MAX_DELAY: Duration = Duration::from_millis(50);
+
+/// A node that has hung up has probably died. But one with a crowd closes idle connections, so it gets its usual time.
+const DELAY_AFTER_HANG_UP: Duration = Duration::from_millis(5);
+
+/// It takes this many answers to earn a hedge, and a client saves up for so many. Guesses: hedges add at most 3% to a load.
+const ANSWERS_PER_HEDGE: u8 = 32;
+const MAX_SAVED_HEDGES: u8 = 3;
+
+/// A read that may not be hedged looks this often whether another has found a better node.
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// For this long after a node has said that it is crowded, it is taken to be. A guess.
+const CROWDED_FOR: Duration = Duration::from_secs(3);
+
+/// A shunned node must answer so many probes in time, this far apart. One that runs for a part of every 100 ms fails.
+const PROBES: usize = 4;
+const PROBE_GAP: Duration = Duration::from_millis(25);
+
+/// Counts answers. Threads may lose each other's counts.
+pub(crate) struct HedgeBudget(AtomicU8);
+
+impl Default for HedgeBudget {
+    fn default() -> HedgeBudget {
+        HedgeBudget(HedgeBudget::FULL.into())
+    }
+}
+
+impl HedgeBudget {
+    const FULL: u8 = MAX_SAVED_HEDGES * ANSWERS_PER_HEDGE;
+
+    /// A node that is not crowded has answered.
+    pub fn handle_answer(&self) {
+        self.add(1);
+    }
+
+    fn add(&self, answers: u8) {
+        self.0.store((self.0.load(Relaxed) + answers).min(HedgeBudget::FULL), Relaxed);
+    }
+
+    fn take(&self) -> bool {
+        self.0.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(ANSWERS_PER_HEDGE)).is_ok()
+    }
+}
+
+/// One sending of a call, to one node.
+#[derive(Clone, Copy)]
+pub(crate) struct Leg<'a> {
+    pub group: GroupId,
+    pub node: NodeId,
+    pub peer: &'a Peer,
+    pub began: Instant,
+}
+
+fn is_crowded(peer: &Peer) -> bool {
+    peer.busy_until().is_some_and(|until| Instant::now() < until + CROWDED_FOR)
+}
+
+impl Client {
+    /// How long a read waits for a node that `usually` takes no longer than that.
+    pub(crate) fn hedge_delay(&self, usually: Duration) -> Duration {
+        let distance = self.shared.backoff.distance();
+        usually.clamp(distance + MIN_DELAY, distance + MAX_DELAY)
+    }
+
+    /// Makes one attempt, which may have been `sent` already. Only the first node can fail it.
+    pub(crate) async fn send_hedged<C: Call>(
+        &self,
+        leg: Leg<'_>,
+        call: &C,
+        sent: Option<SentRead>,
+    ) -> Result<Heard<C::Reply>, RpcError> {
+        let mut first = pin!(self.send_to(leg.peer, call, sent));
+        if !C::METHOD.may_go_by_datagram() || self.overtakes_reads {
+            return first.await;
+        }
+        let delay = match leg.peer.usual_wait() {
+            Some(usually) => self.hedge_delay(usually),
+            None => self.shared.backoff.distance() + DELAY_AFTER_HANG_UP,
+        };
+        if let Ok(answer) = timeout_at(leg.began + delay, &mut first).await {
+            return answer;
+        }
+        tokio::select! {
+            biased;
+            answer = first => answer,
+            answer = out_of_line(|| self.hedge(leg, call)) => Ok(answer),
+        }
+    }
+
+    /// The second node's reply, if there ever is one.
+    async fn hedge<C: Call>(&self, first: Leg<'_>, call: &C) -> Heard<C::Reply> {
+        let Some((node, peer)) = self.second_node(first).await else { return pending().await };
+        self.count_request();
+        let Ok(heard) = self.send_to(&peer, call, None).await else { return pending().await };
+        if !is_crowded(&peer) {
+            self.shared.hedges.add(ANSWERS_PER_HEDGE);
+        } else if is_crowded(first.peer) {
+            return heard;
+        }
+        self.shared.routing.handle_overtaking(first.node, node);
+        heard
+    }
+
+    /// Waits until the read may be hedged. That is free once another read has overtaken its node.
+    async fn second_node(&self, first: Leg<'_>) -> Option<(NodeId, Peer)> {
+        let shared = &self.shared;
+        while first.began.elapsed() < SILENCE_LIMIT && !shared.backoff.has_failures() {
+            let (node, peer) = shared.routing.rival(first.group, first.node)?;
+            let is_free = shared.routing.is_overtaken(first.node);
+            if is_free || (!(is_crowded(&peer) && is_crowded(first.peer)) && shared.hedges.take()) {
+                return Some((node, peer));
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+        None
+    }
+
+    /// Pardons a shunned node if it answers, while the caller goes on. A client that reads by datagram from the `present`
+    /// node goes back only to one that has given it a ticket, keeps up, and is as prompt.
+    pub(crate) fn probe_aside(&self, node: NodeId, peer: Peer, present: &Peer) {
+        let usually = present.takes_datagrams().then(|| present.usual_wait().unwrap_or_default());
+        let (client, limit) = (self.clone(), usually.map(|it| self.hedge_delay(it)));
+        self.env().spawn(async move {
+            // What it knows of leaders may be as old as its trouble, so nothing is learnt from it.
+            let retry = client.retry(Purpose::Read, deadline_after(client.timeout));
+            let Ok(welcome) = retry.attempt(&peer, &client.hello()).await else { return };
+            let is_fit = match limit {
+                Some(limit) => welcome.lagging == 0 && is_prompt(&peer, limit).await,
+                None => true,
+            };
+            if is_fit {
+                client.shared.routing.pardon(node);
+            }
+        });
+    }
+}
+
+async fn is_prompt(peer: &Peer, limit: Duration) -> bool {
+    peer.prepare_datagrams().await;
+    for _ in 0..PROBES {
+        sleep(PROBE_GAP).await;
+        if timeout_at(Instant::now() + limit, peer.probe()).await.is_err() {
+            return false;
+        }
+    }
+    true
+}
+
+#[test]
+fn a_client_saves_up_a_few_hedges_and_earns_one_in_many_answers() {
+    let budget = HedgeBudget::default();
+    let hedges_after = |answers| {
+        (0..answers).for_each(|_| budget.handle_answer());
+        std::iter::from_fn(|| budget.take().then_some(())).count()
+    };
+    assert_eq!([0, 31, 1, 1000].map(hedges_after), [3, 0, 1, 3]);
+}
