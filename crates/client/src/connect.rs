@@ -156,7 +156,7 @@ impl Client {
         Ok(())
     }
 
-    /// Gets a ticket from the [standby](crate::standby) of each set that is read by datagram.
+    /// Gets a ticket from the *standby* of each set that is read by datagram: the second choice, where [hedges](crate::hedge) go.
     fn prepare_standbys(&self) -> impl Future<Output = ()> + use<> {
         let standbys = self.shared.routing.second_choices(self.peers());
         join_all(standbys.into_iter().map(|it| async move { it.prepare_datagrams().await }))

@@ -13,7 +13,7 @@ use crate::retry::Purpose;
 /// An attempt is watched from this age on. It is just above the wait bound of a write.
 pub(crate) const FIRST_LOOK: Duration = Duration::from_millis(60);
 
-/// A read goes to its [standby](crate::standby) after this much silence. A crowded node defers a call in less than half of that.
+/// A read is [hedged](crate::hedge) after this much silence, whatever its budget. A crowded node defers a call in less than half of that.
 pub(crate) const SHORT_SILENCE: Duration = Duration::from_millis(120);
 
 /// Any call goes to any other node after this much.

@@ -17,7 +17,8 @@ use tidewater_net::datagram::SentRead;
 use tidewater_protocol::{Call, GroupId, NodeId, RpcError};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::detector::SILENCE_LIMIT;
+use crate::client::Shared;
+use crate::detector::{SHORT_SILENCE, SILENCE_LIMIT};
 use crate::retry::{Heard, Purpose, deadline_after};
 use crate::{Client, out_of_line};
 
@@ -33,7 +34,7 @@ const DELAY_AFTER_HANG_UP: Duration = Duration::from_millis(5);
 const ANSWERS_PER_HEDGE: u8 = 32;
 const MAX_SAVED_HEDGES: u8 = 3;
 
-/// A read that may not be hedged looks this often whether another has found a better node.
+/// A read that may not be hedged looks this often at first whether another has found a better node.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// For this long after a node has said that it is crowded, it is taken to be. A guess.
@@ -128,16 +129,19 @@ impl Client {
         heard
     }
 
-    /// Waits until the read may be hedged. That is free once another read has overtaken its node.
+    /// Waits until the read may be hedged. That is free once another read has overtaken its node, or that node has been
+    /// silent for long, and twice as long as the slowest recent answer took.
     async fn second_node(&self, first: Leg<'_>) -> Option<(NodeId, Peer)> {
-        let shared = &self.shared;
-        while first.began.elapsed() < SILENCE_LIMIT && !shared.backoff.has_failures() {
-            let (node, peer) = shared.routing.rival(first.group, first.node)?;
-            let is_free = shared.routing.is_overtaken(first.node);
-            if is_free || (!(is_crowded(&peer) && is_crowded(first.peer)) && shared.hedges.take()) {
+        let Shared { routing, detector, hedges, .. } = &*self.shared;
+        let slowest = detector.slowest(Purpose::Read, first.began);
+        while first.began.elapsed() < SILENCE_LIMIT + 2 * slowest && self.resumes_at(first.group).is_none() {
+            let (node, peer) = routing.rival(first.group, first.node)?;
+            let is_free = routing.is_overtaken(first.node)
+                || (first.peer.silence() >= SHORT_SILENCE && first.began.elapsed() >= 2 * slowest);
+            if is_free || (!(is_crowded(&peer) && is_crowded(first.peer)) && hedges.take()) {
                 return Some((node, peer));
             }
-            sleep(LOOK_INTERVAL).await;
+            sleep(LOOK_INTERVAL.max(first.began.elapsed() / 4)).await;
         }
         None
     }

@@ -212,7 +212,11 @@ fn a_reply_by_datagram_spares_a_client_that_has_rested_its_greeting() {
 #[test]
 fn a_read_that_is_repeated_is_counted_once() {
     check(0..2, Shape::default(), async |cluster| {
-        let (client, voters) = (reader(cluster).await?, cluster.voters(GroupId::Coordinator));
+        // This client has no standby yet. A hedge is a call of its own, which another node counts.
+        let (caller, voters) = (cluster.caller(EAST).await?, cluster.voters(GroupId::Coordinator));
+        caller.must("put /file 1").await?;
+        let client = caller.client.clone();
+        waits(&client, 100).await;
         let counted = async || {
             let vitals = voters.iter().map(|it| cluster.observer.call(it.machine.name(), &Vitals));
             try_join_all(vitals).await.unwrap().iter().fold([0, 0], |[calls, of_shards], vitals| {
