@@ -15,7 +15,7 @@ use std::time::Duration;
 use tidewater_net::Peer;
 use tidewater_net::datagram::SentRead;
 use tidewater_protocol::{Call, GroupId, NodeId, RpcError};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::client::Shared;
 use crate::detector::{SHORT_SILENCE, SILENCE_LIMIT};
@@ -36,6 +36,9 @@ const MAX_SAVED_HEDGES: u8 = 3;
 
 /// A read that may not be hedged looks this often at first whether another has found a better node.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A write's node is probed this often. A write from afar then costs a probe or two more.
+const WRITE_LOOK_INTERVAL: Duration = Duration::from_millis(60);
 
 /// For this long after a node has said that it is crowded, it is taken to be. A guess.
 const CROWDED_FOR: Duration = Duration::from_secs(3);
@@ -134,7 +137,9 @@ impl Client {
     async fn second_node(&self, first: Leg<'_>) -> Option<(NodeId, Peer)> {
         let Shared { routing, detector, hedges, .. } = &*self.shared;
         let slowest = detector.slowest(Purpose::Read, first.began);
-        while first.began.elapsed() < SILENCE_LIMIT + 2 * slowest && self.resumes_at(first.group).is_none() {
+        while first.began.elapsed() < SILENCE_LIMIT + 2 * slowest
+            && self.resumes_at(first.group).is_none()
+        {
             let (node, peer) = routing.rival(first.group, first.node)?;
             let is_free = routing.is_overtaken(first.node)
                 || (first.peer.silence() >= SHORT_SILENCE && first.began.elapsed() >= 2 * slowest);
@@ -144,6 +149,24 @@ impl Client {
             sleep(LOOK_INTERVAL.max(first.began.elapsed() / 4)).await;
         }
         None
+    }
+
+    /// Returns if the node of a write that went by datagram should be left. A write may take long at a node that is well, so
+    /// a probe stands in for it, and must be answered as soon as a read.
+    pub(crate) async fn until_unresponsive(&self, leg: Leg<'_>) {
+        let Shared { routing, hedges, .. } = &*self.shared;
+        while !routing.is_overtaken(leg.node) {
+            let limit = self.hedge_delay(leg.peer.usual_wait().unwrap_or_default());
+            if timeout(limit, leg.peer.probe()).await.is_err()
+                && !is_crowded(leg.peer)
+                && let Some((other, peer)) = routing.rival(leg.group, leg.node)
+                && timeout(limit, peer.probe()).await.is_ok()
+                && hedges.take()
+            {
+                return routing.handle_overtaking(leg.node, other);
+            }
+            sleep(WRITE_LOOK_INTERVAL).await;
+        }
     }
 
     /// Pardons a shunned node if it answers, while the caller goes on. A client that reads by datagram from the `present`
@@ -170,7 +193,7 @@ async fn is_prompt(peer: &Peer, limit: Duration) -> bool {
     peer.prepare_datagrams().await;
     for _ in 0..PROBES {
         sleep(PROBE_GAP).await;
-        if timeout_at(Instant::now() + limit, peer.probe()).await.is_err() {
+        if timeout(limit, peer.probe()).await.is_err() {
             return false;
         }
     }
