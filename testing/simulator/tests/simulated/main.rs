@@ -52,6 +52,7 @@ mod timeouts;
 mod top;
 mod upgrades;
 mod versions;
+mod watching;
 mod write_port;
 
 use std::ops::{ControlFlow, Range};

@@ -1,4 +1,4 @@
-//! The one place where directories leave the index because they have changed.
+//! The one place where directories leave the index because they have changed, and where their watchers are told.
 
 use std::sync::Arc;
 
@@ -10,17 +10,19 @@ use tidewater_protocol::{DirId, HashMap};
 
 use super::ShardIndex;
 use super::flat::FlatDirectory;
+use crate::feed::Stamps;
 
 /// The state that a shard applies its log to.
 pub struct Watched<'a> {
     state: &'a mut dyn State,
     directories: &'a mut HashMap<DirId, Arc<FlatDirectory>>,
+    stamps: &'a Stamps,
 }
 
 impl ShardIndex {
     /// All writes to the shard's rows must go through this. No reader can be in the index meanwhile.
-    pub fn watch<'a>(&'a mut self, state: &'a mut dyn State) -> Watched<'a> {
-        Watched { state, directories: self.directories.get_mut() }
+    pub fn watch<'a>(&'a mut self, state: &'a mut dyn State, stamps: &'a Stamps) -> Watched<'a> {
+        Watched { state, directories: self.directories.get_mut(), stamps }
     }
 }
 
@@ -31,6 +33,7 @@ impl State for Watched<'_> {
             && !planted::is(Bug::KeepChangedDirectory)
         {
             self.directories.remove(&dir);
+            self.stamps.raise(dir);
         }
         self.state.write(key, write);
     }
