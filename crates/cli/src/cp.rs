@@ -16,6 +16,7 @@ use crate::exit::Exit;
 use crate::options::Options;
 use crate::paths::{Refusals, destinations, sources_and_target};
 use crate::put::{make_or_find_dir, spare_target_of_link};
+use crate::times::When;
 use crate::transfer::PARALLEL_FILES;
 
 /// It bounds the memory of the copies that wait for their turn.
@@ -24,7 +25,8 @@ const FILES_PER_BATCH: usize = 64 * PARALLEL_FILES;
 /// Copy files or trees within the cluster, each file atomically. No bytes are moved: a copy shares them with its original
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tidewater cp /shared/model.bin /jobs/7/model.bin\n  \
-                        tidewater cp -r /.snapshots/monday/data /shared/data")]
+                        tidewater cp -r /.snapshots/monday/data /shared/data\n  \
+                        tidewater cp -r --at \"2h ago\" /jobs/7 /jobs/7-before")]
 #[command(override_usage = "tidewater cp [OPTIONS] <FROM>... <TO>")]
 pub struct Cp {
     /// Copy a directory with all that is in it at one instant
@@ -33,6 +35,9 @@ pub struct Cp {
     /// Fail for each file that exists, instead of replacing it as `put --replace` does
     #[arg(short, long, alias = "no-clobber")]
     no_replace: bool,
+    /// Copy what was there at that time: RFC 3339, or as in "10m ago"
+    #[arg(long, value_name = "TIME")]
+    at: Option<When>,
     /// What to copy, then TO: the copy's path or, after several or with a slash at its end, the directory to copy into
     #[arg(required = true, value_name = "FROM")]
     paths: Vec<PathBuf>,
@@ -45,9 +50,21 @@ impl Cp {
         let copy_all = async |client: &Client| {
             // A region that lags would copy an old version.
             client.catch_up().await?;
-            let copying = Copying { client, replace: !self.no_replace, refusals: Mutex::default() };
+            let source = match self.at {
+                Some(when) => {
+                    let past = client.at_date(when.date(client.date())).await;
+                    past.map_err(Error::before_write)?.snapshot().await?
+                }
+                None => client.clone(),
+            };
+            let copying = Copying {
+                client,
+                source: &source,
+                replace: !self.no_replace,
+                refusals: Mutex::default(),
+            };
             for (from, to) in sources.iter().zip(destinations) {
-                let copied = match client.find_readable(from).await {
+                let copied = match source.find_readable(from).await {
                     Ok(found) if matches!(found.value.entry, Entry::File(_)) => {
                         copying.file(client, found, from, &to).await
                     }
@@ -70,6 +87,8 @@ impl Cp {
 
 struct Copying<'a> {
     client: &'a Client,
+    /// The same, or its view of the time that is copied.
+    source: &'a Client,
     replace: bool,
     refusals: Mutex<Refusals>,
 }
@@ -114,7 +133,7 @@ impl Copying<'_> {
     /// The last `depth` names of `to` are not the user's own. No link is followed there, or below.
     async fn tree(&self, from: &Path, to: &Path, depth: usize) -> Result<()> {
         let survey = async {
-            let instant = self.client.snapshot().await?;
+            let instant = self.source.snapshot().await?;
             let (tree, top) = (instant.list_tree(from).await?.value, instant.stat(from).await?);
             Ok((instant, tree, top.access.mode))
         };

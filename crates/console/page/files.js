@@ -46,7 +46,7 @@ function link(path, { name, kind }, at) {
 
 const size = (entry) => (entry.kind === "file" ? bytes(entry.size) : entry.kind);
 
-export function directory({ path, shard, time, entries, more, removed, more_removed }, query) {
+export function directory({ path, shard, time, entries, more, saved, removed, is_partial }, query) {
   const at = timeIn(query);
   const row = (entry) => [
     el("td", link(path, entry, at)),
@@ -67,7 +67,7 @@ export function directory({ path, shard, time, entries, more, removed, more_remo
       more &&
         el("a.next", address("directory", path, { at: time, after: entries.at(-1).name.key }), "Next page"),
     ),
-    shard != null && history(path, entries, removed, more_removed),
+    shard != null && history(path, saved, removed, is_partial),
   ];
 }
 
@@ -95,16 +95,14 @@ export function snapshots(all) {
 
 const EVENTS_SHOWN = 200;
 
-function history(path, entries, removed, isCutShort) {
+function history(path, saved, removed, isCutShort) {
   // What was removed is looked at just before that, and what was saved just after.
   const events = [
-    ...entries
-      .filter((entry) => entry.time)
-      .map((entry) => ({ entry, isGone: false, at: BigInt(entry.time) })),
+    ...saved.map((entry) => ({ entry, isGone: false, at: BigInt(entry.time) })),
     ...removed.map((entry) => ({ entry, isGone: true, at: BigInt(entry.time) - 1n })),
   ];
   events.sort((a, b) => Number(b.at - a.at));
-  const replacements = new Set(entries.map((entry) => `${entry.name.key} ${entry.time}`));
+  const replacements = new Set(saved.map((entry) => `${entry.name.key} ${entry.time}`));
   const what = ({ entry, isGone }) =>
     !isGone
       ? "saved or changed"
@@ -125,7 +123,7 @@ function history(path, entries, removed, isCutShort) {
     "section.card",
     { id: "history" },
     heading("History", "A time leads to the directory as it was then."),
-    isCutShort && el("p.warn", "There are too many removals to read. Some are missing here."),
+    isCutShort && el("p.warn", "There is too much to read. Some events are missing here."),
     events.length
       ? el("ol", events.slice(0, EVENTS_SHOWN).map(item))
       : el("p.dim", "No file has been saved here, and nothing that was removed is still kept."),
@@ -161,8 +159,8 @@ function spans(path, { regions, count, page }, at) {
     el("td", el("b", `${span.number}`), el("div.dim", `${bytes(span.size)} at ${bytes(span.offset)}`)),
     el(
       "td",
-      `${span.volume}`,
-      el("div.dim", span.data_blocks === 1 ? "copies" : `any ${span.data_blocks} blocks`),
+      `No. ${span.volume}`,
+      el("div.dim", span.data_blocks === 1 ? "any one block will do" : `any ${span.data_blocks} blocks will do`),
     ),
     span.sites.map((blocks, index) =>
       el(

@@ -6,7 +6,8 @@ import { overview } from "./overview.js";
 import { top } from "./top.js";
 
 const POLL_MS = 1000;
-const TIMEOUT_MS = 15_000;
+/** Longer than the server waits for the cluster, so that silence is the console's own. */
+const TIMEOUT_MS = 20_000;
 const VIEWS = new Map(Object.entries({ overview, directory, file, snapshots, top }));
 
 const byId = (id) => document.getElementById(id);
@@ -14,6 +15,9 @@ const main = document.querySelector("main");
 
 /** Rises with each request, so that a late answer cannot replace a later page. */
 let latest = 0;
+
+/** Where to scroll to, once the page that was navigated to has come. */
+let awaitedPlace = null;
 
 /** The address is `#view?query`, and the server is asked for `api/view?query`. */
 async function show() {
@@ -27,12 +31,16 @@ async function show() {
 
   const { status, text } = await ask(`api/${view}?${query}`);
   if (turn !== latest) return;
-  byId("sign-in").hidden = status !== 401;
+  if (status !== 0) byId("sign-in").hidden = status !== 401;
   byId("trouble").hidden = status === 200 || (status === 401 && !sessionStorage.token);
   byId("trouble").textContent =
     view === "overview" && status !== 401 ? `The cluster cannot be seen: ${text}` : text;
+  if (view !== "overview" || status !== 200) document.title = "Tidewater";
   if (status === 200) {
     patch(main, el(`main.${view}`, VIEWS.get(view)(JSON.parse(text), query)));
+    if (awaitedPlace != null) scrollTo(0, awaitedPlace);
+    awaitedPlace = null;
+    if (document.hidden) document.title = "Tidewater";
   } else if (view === "overview" && status !== 401 && main.classList.contains(view)) {
     main.classList.add("stale");
     document.title = "No answer · Tidewater";
@@ -45,7 +53,9 @@ async function show() {
 
 async function ask(address) {
   try {
-    const headers = { Authorization: `Bearer ${sessionStorage.token ?? ""}` };
+    // A header cannot hold every character that can be typed.
+    const token = (sessionStorage.token ?? "").replace(/[^ -~]/g, "?");
+    const headers = { Authorization: `Bearer ${token}` };
     const response = await fetch(address, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
     return { status: response.status, text: await response.text() };
   } catch {
@@ -59,7 +69,13 @@ function navigate() {
     sessionStorage.token = location.hash.slice("#token=".length);
     history.replaceState(null, "", location.pathname);
   }
+  awaitedPlace = history.state?.place ?? 0;
   show();
+}
+
+/** The browser would scroll back before the page has come, so each entry of the history keeps its own place. */
+function keepPlace() {
+  if (awaitedPlace == null) history.replaceState({ place: scrollY }, "");
 }
 
 byId("sign-in").addEventListener("submit", (event) => {
@@ -67,6 +83,13 @@ byId("sign-in").addEventListener("submit", (event) => {
   sessionStorage.token = byId("token").value.trim();
   show();
 });
+history.scrollRestoration = "manual";
+addEventListener("scrollend", keepPlace);
+addEventListener("click", keepPlace);
 addEventListener("hashchange", navigate);
-document.addEventListener("visibilitychange", () => document.hidden || show());
+document.addEventListener("visibilitychange", () => {
+  // A hidden tab asks nothing, so its title must not go on showing a verdict.
+  if (document.hidden) document.title = "Tidewater";
+  else show();
+});
 navigate();

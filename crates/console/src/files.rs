@@ -9,8 +9,9 @@ use tidewater_client::{
 
 use crate::names::Label;
 
-/// How many of the latest removals are shown, and how many pages are read to find them.
-const MAX_REMOVALS: usize = 200;
+/// How many of the latest saves and of the latest removals are shown, and how many pages are read to find each.
+const MAX_EVENTS: usize = 200;
+const MAX_LISTED_PAGES: usize = 256;
 const MAX_HISTORY_PAGES: usize = 32;
 
 #[derive(Serialize)]
@@ -22,10 +23,11 @@ pub struct Directory {
     entries: Vec<Entry>,
     /// Whether entries follow these.
     more: bool,
-    /// The latest first.
+    /// The newest files of the whole directory, and its last removals, each the latest first.
+    saved: Vec<Entry>,
     removed: Vec<Entry>,
-    /// Whether some removals were left unread, which may be later than these.
-    more_removed: bool,
+    /// Whether some of either were left unread, which may be later than these.
+    is_partial: bool,
 }
 
 #[derive(Serialize)]
@@ -51,8 +53,9 @@ pub async fn directory(client: &Client, path: &[u8], after: Option<Name>) -> Res
     let listing = client.list_page(path, after).await?;
     let calendar = client.calendar().await?;
     let is_live = !Snapshots::of(client).has_dir(listing.dir);
-    let (removed, more_removed) = if is_live {
-        removals(&client.at(listing.time), &calendar, listing.dir).await?
+    let ((saved, more_saved), (removed, more_removed)) = if is_live {
+        let then = client.at(listing.time);
+        (saves(&then, listing.dir).await?, removals(&then, &calendar, listing.dir).await?)
     } else {
         Default::default()
     };
@@ -62,9 +65,26 @@ pub async fn directory(client: &Client, path: &[u8], after: Option<Name>) -> Res
         time: calendar.date_of(listing.time).into(),
         entries: listing.entries.iter().map(|(name, listed)| Entry::new(name, listed)).collect(),
         more: listing.more,
+        saved,
         removed,
-        more_removed,
+        is_partial: more_saved || more_removed,
     })
+}
+
+async fn saves(client: &Client, dir: DirId) -> Result<(Vec<Entry>, bool)> {
+    let ctime = |listed: &Listed| if let Listed::File(it) = listed { Some(it.ctime) } else { None };
+    let (mut latest, mut after) = (Vec::new(), None);
+    for _ in 0..MAX_LISTED_PAGES {
+        let page = client.list_page(dir, after).await?;
+        after = page.entries.last().filter(|_| page.more).map(|(name, _)| name.clone());
+        latest.extend(page.entries.into_iter().filter(|(_, listed)| ctime(listed).is_some()));
+        latest.sort_by_key(|(_, listed)| Reverse(ctime(listed)));
+        latest.truncate(MAX_EVENTS);
+        if after.is_none() {
+            break;
+        }
+    }
+    Ok((latest.iter().map(|(name, listed)| Entry::new(name, listed)).collect(), after.is_some()))
 }
 
 async fn removals(client: &Client, calendar: &Calendar, dir: DirId) -> Result<(Vec<Entry>, bool)> {
@@ -74,7 +94,7 @@ async fn removals(client: &Client, calendar: &Calendar, dir: DirId) -> Result<(V
         after = page.next();
         latest.extend(page.entries);
         latest.sort_by_key(|(until, ..)| Reverse(*until));
-        latest.truncate(MAX_REMOVALS);
+        latest.truncate(MAX_EVENTS);
         if after.is_none() {
             break;
         }

@@ -1,6 +1,7 @@
 //! Which address gives what, and to whom.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use percent_encoding::percent_decode_str;
 use serde::Serialize;
@@ -9,6 +10,7 @@ use tidewater_client::top::Top;
 use tidewater_client::{Client, Date, Error, FsError, Name, Time};
 use tidewater_metrics::http::{self, HeaderValue, Request, Response, StatusCode, respond, say};
 use tokio::net::TcpListener;
+use tokio::time::timeout;
 
 use crate::overview::Overview;
 use crate::sample::Sampler;
@@ -16,6 +18,9 @@ use crate::{files, snapshots, spans};
 
 /// How many of the busiest users, machines and directories are shown.
 const TOP_ROWS: usize = 10;
+
+/// The page waits longer than this, and so can tell a silent cluster from a silent console.
+const CLUSTER_TIMEOUT: Duration = Duration::from_secs(15);
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -57,7 +62,12 @@ impl Console {
     async fn answer(self: Arc<Self>, request: Request) -> Response {
         let mut response = match ASSETS.iter().find(|(path, ..)| *path == request.uri.path()) {
             Some(&(_, media_type, text)) => respond(StatusCode::OK, media_type, text),
-            None if self.admits(&request) => self.query(&request).await.unwrap_or_else(refuse),
+            None if self.admits(&request) => {
+                match timeout(CLUSTER_TIMEOUT, self.query(&request)).await {
+                    Ok(answer) => answer.unwrap_or_else(refuse),
+                    Err(_) => say(StatusCode::SERVICE_UNAVAILABLE, "the cluster does not answer"),
+                }
+            }
             None => say(StatusCode::UNAUTHORIZED, "the token is missing or wrong"),
         };
         response.headers_mut().insert("content-security-policy", HeaderValue::from_static(POLICY));

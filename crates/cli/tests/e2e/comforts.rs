@@ -97,3 +97,25 @@ fn shells_complete_commands() {
         assert!(String::from_utf8_lossy(&ended.stdout).contains("drain"), "{test}: {ended:?}");
     }
 }
+
+#[test]
+fn a_tree_or_a_file_is_copied_as_it_was() {
+    let cluster = furnished();
+    // The cluster's dates may be a little off this process's.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let then = jiff::Timestamp::now();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    cluster.put("--replace /a/large", "ruined");
+    cluster.put("/a/later", "new");
+    cluster.ok("rm -r /a/deep");
+
+    cluster.ok(&format!("cp -r --at {then} /a /before"));
+    assert_eq!(cluster.ok("ls /before"), ".small\ndeep\nlarge\n");
+    assert_eq!(cluster.get("/before/deep/deeper/x"), b"abc");
+    cluster.ok(&format!("cp --at {then} /a/large /a/large"));
+    assert!(
+        [cluster.get("/a/large"), cluster.get("/before/large")]
+            == [0; 2].map(|_| noise(1, 3 << 19))
+    );
+    cluster.fails(&format!("cp --at {then} /a/later /b/"), 1, "no such");
+}

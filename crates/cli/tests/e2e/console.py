@@ -2,13 +2,15 @@
 
 import json
 import os
+import pathlib
 import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import Page, expect, sync_playwright
 
 URL, PROGRAM, CLUSTER = sys.argv[1:]
 ORIGIN, TOKEN = URL.split("#token=")
@@ -48,6 +50,10 @@ def signing_in(page):
     page.keyboard.press("Enter")
     expect(page.get_by_role("alert")).to_contain_text("token is missing or wrong")
     expect(page.locator("main")).to_be_empty()
+    page.get_by_label("Token").fill("wrong’")
+    with page.expect_response(lambda response: response.status == 401):
+        page.keyboard.press("Enter")
+    expect(page.get_by_label("Token")).to_be_visible()
     page.goto(URL)
     expect_safety(page, "Yes, your data is safe", "Every replica answers")
     assert TOKEN not in page.url
@@ -90,6 +96,32 @@ def history_leads_to_what_was_removed(page):
     page.get_by_text("Back to now").click()
     page.locator("#entries").get_by_text("result").click()
     expect(page.locator(".block.good")).to_have_count(6)
+
+
+def a_long_listing_keeps_its_place_and_fits_a_phone(page: Page) -> None:
+    with tempfile.TemporaryDirectory() as local:
+        for number in range(1100):
+            pathlib.Path(local, f"checkpoint-of-a-long-run-{number:04}.bin").touch()
+        tidewater("put", "-r", local, "/long")
+    tidewater("put", "-", "/long/newest")
+    page.goto(f"{ORIGIN}#directory?path=/long")
+    expect(page.locator("#history .name").first).to_have_text("newest")
+    expect(page).to_have_title("Tidewater")
+    first, middle = (page.locator("#entries").get_by_text(f"run-{number}.bin") for number in ("1000", "0500"))
+    middle.click()
+    expect(page.locator("#spans")).to_be_visible()
+    page.go_back()
+    expect(middle).to_be_in_viewport()
+    page.reload()
+    expect(middle).to_be_in_viewport()
+    page.get_by_text("Next page").click()
+    expect(first).to_be_in_viewport()
+
+    wide = page.viewport_size
+    page.set_viewport_size({"width": 390, "height": 800})
+    assert first.evaluate("name => name.offsetHeight") < 30, "a name is broken into lines"
+    assert page.evaluate("document.documentElement.scrollWidth") <= 390
+    page.set_viewport_size(wide)
 
 
 def the_busiest_directory_is_named(page):
@@ -140,6 +172,9 @@ def lost_nodes_change_the_verdict(page):
     kill("east-meta-1", "west-meta-1", "west-meta-2", "west-meta-3")
     expect(page.get_by_role("alert")).to_contain_text("The cluster cannot be seen")
     expect(page.locator("main.stale")).to_have_count(1)
+    page.get_by_role("link", name="Files").click()
+    expect(page.locator("main")).to_be_empty()
+    expect(page.get_by_role("alert")).not_to_contain_text("console")
 
 
 with sync_playwright() as playwright:
@@ -157,6 +192,7 @@ with sync_playwright() as playwright:
         hostile_names_are_only_text,
         the_busiest_directory_is_named,
         a_snapshot_leads_to_its_files,
+        a_long_listing_keeps_its_place_and_fits_a_phone,
         history_leads_to_what_was_removed,
         lost_nodes_change_the_verdict,
     ]:

@@ -6,10 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, Listed};
 use tidewater_protocol::successors::Original;
 use tidewater_protocol::{Access, DirId, FsError, Name, RpcError, Timed};
+use tokio::sync::Semaphore;
 
 use super::Difference;
 use super::survey::{Part, Survey, Wanted};
@@ -17,8 +20,15 @@ use super::version::file_of;
 use crate::error::IsNo;
 use crate::{AsPath, Client, Error, Id, Onto, Result, Stat, run_steps};
 
-/// How many files of one directory are restored at once.
+/// How many files and directories are being written at once, in the whole tree.
 const PARALLEL_RESTORES: usize = 128;
+
+/// What all directories of one restore share.
+struct Restoring {
+    sources: Arc<Sources>,
+    /// No permit is held while a subdirectory is filled.
+    turns: Semaphore,
+}
 
 /// Closed to others, and sticky, which does nothing in such a directory.
 const UNFINISHED_MODE: u16 = 0o1700;
@@ -43,7 +53,8 @@ impl Client {
         }
         let dir = target.dir;
         let sources = Arc::new(Sources::of(survey.files()));
-        let mut differences = self.fill(target, survey, &sources).await?;
+        let restoring = Restoring { sources, turns: Semaphore::new(PARALLEL_RESTORES) };
+        let mut differences = self.fill(target, survey, &restoring).await?;
         differences.sort_by(|a, b| a.0.cmp(&b.0));
         Ok((Timed { time: self.seen(), value: dir }, differences))
     }
@@ -53,12 +64,18 @@ impl Client {
         &self,
         target: Target,
         survey: Survey,
-        sources: &Arc<Sources>,
+        restoring: &Restoring,
     ) -> Result<Differences> {
-        let Target { dir, is_new, is_unfinished } = target;
-        let entries = if is_new { Vec::new() } else { self.list(dir).await?.entries };
+        let (Target { dir, is_new, is_unfinished }, Restoring { sources, turns }) =
+            (target, restoring);
+        let entries = if is_new {
+            Vec::new()
+        } else {
+            let _turn = turns.acquire().await;
+            self.list(dir).await?.entries
+        };
         let mut entries = BTreeMap::from_iter(entries);
-        let (mut files, mut differences) = (Vec::new(), Differences::new());
+        let (mut steps, mut differences) = (Vec::new(), Differences::new());
         if survey.is_partial {
             differences.push((Vec::new(), Difference::Missing(FsError::PartlyPruned)));
         }
@@ -71,32 +88,32 @@ impl Client {
                 (Part::File(wanted), Some(there)) => {
                     differences.extend(compare(there, &wanted.stat).map(|it| (path, it)));
                 }
-                (Part::File(wanted), None) => files.push(async move {
-                    let difference = match Box::pin(self.restore_into(dir, *wanted, sources)).await
-                    {
-                        Err(Error::FsError(no, _)) => Some(Difference::Missing(no)),
-                        restored => restored?,
-                    };
-                    Ok::<_, Error>(difference.map(|it| (path, it)))
-                }),
+                (Part::File(wanted), None) => steps.push(
+                    async move {
+                        let _turn = turns.acquire().await;
+                        let difference =
+                            match Box::pin(self.restore_into(dir, *wanted, sources)).await {
+                                Err(Error::FsError(no, _)) => Some(Difference::Missing(no)),
+                                restored => restored?,
+                            };
+                        Ok(Vec::from_iter(difference.map(|it| (path, it))))
+                    }
+                    .boxed(),
+                ),
                 (Part::Directory(_), Some(Listed::File(_))) => {
                     differences.push((path, Difference::Other))
                 }
                 (Part::Directory(child), _) => {
-                    match Box::pin(self.fill_child(dir, &path, child, sources)).await {
-                        Err(Error::FsError(no, _)) => {
-                            differences.push((path, Difference::Missing(no)))
-                        }
-                        below => differences.extend(below?),
-                    }
+                    steps.push(self.fill_child(dir, path, child, restoring))
                 }
                 (Part::Missing(_), Some(Listed::Directory(_))) => {}
                 (Part::Missing(difference), _) => differences.push((path, difference)),
             }
         }
-        differences.extend(run_steps(files, PARALLEL_RESTORES).await?.into_iter().flatten());
+        differences.extend(run_steps(steps, PARALLEL_RESTORES).await?.into_iter().flatten());
         differences.extend(entries.keys().map(|it| (it.as_bytes().to_vec(), Difference::Other)));
         if is_unfinished && differences.iter().all(|(_, it)| it.is_final()) {
+            let _turn = turns.acquire().await;
             self.give_xattrs(dir, &survey.xattrs).await?;
             self.give_access(dir, survey.dir, survey.access, 0).await?;
             differences.extend(
@@ -109,18 +126,30 @@ impl Client {
     }
 
     /// The paths of the differences begin with `name`.
-    async fn fill_child(
-        &self,
+    fn fill_child<'a>(
+        &'a self,
         dir: DirId,
-        name: &[u8],
+        name: Vec<u8>,
         child: Survey,
-        sources: &Arc<Sources>,
-    ) -> Result<Differences> {
-        let mut differences = self.fill(self.target_at((dir, name)).await?, child, sources).await?;
-        for (path, _) in &mut differences {
-            *path = if path.is_empty() { name.to_vec() } else { [name, b"/", path].concat() };
-        }
-        Ok(differences)
+        restoring: &'a Restoring,
+    ) -> BoxFuture<'a, Result<Differences>> {
+        Box::pin(async move {
+            let fill = async {
+                let turn = restoring.turns.acquire().await;
+                let target = self.target_at((dir, &name)).await?;
+                drop(turn);
+                self.fill(target, child, restoring).await
+            };
+            let mut differences = match Box::pin(fill).await {
+                Err(Error::FsError(no, _)) => vec![(Vec::new(), Difference::Missing(no))],
+                below => below?,
+            };
+            for (path, _) in &mut differences {
+                *path =
+                    if path.is_empty() { name.clone() } else { [&name[..], b"/", path].concat() };
+            }
+            Ok(differences)
+        })
     }
 
     /// Makes the directory, or finds the one that is there.
