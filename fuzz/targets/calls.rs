@@ -36,7 +36,7 @@ use tidewater_protocol::upkeep::{AreReplicated, LookForLost};
 use tidewater_protocol::volume::{
     ChangedSites, GetVolume, GetVolumes, Health, OpenVolumes, ProbedHealth,
 };
-use tidewater_protocol::write::Mutate;
+use tidewater_protocol::write::{AwaitTurn, Mutate};
 use tidewater_protocol::{Call, Method, NodeKind, RegionId, Role, codec};
 use tidewater_simulator::cluster::Cluster;
 use tokio::time::{sleep, timeout};
@@ -99,6 +99,7 @@ impl Attacker<'_> {
                 self.call::<tidewater_protocol::successors::GetPresentAccess>(Meta).await
             }
             Method::GetLayout => self.call::<GetLayout>(Meta).await,
+            Method::AwaitTurn => self.call::<AwaitTurn>(Meta).await,
             Method::Mutate => self.call::<Mutate>(Meta).await,
             Method::GetVolumes => self.call::<GetVolumes>(Meta).await,
             Method::GetVolume => self.call::<GetVolume>(Storage).await,

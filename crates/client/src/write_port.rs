@@ -13,14 +13,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tidewater_net::Peer;
 use tidewater_net::datagram::News;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::write::{Mutate, Outcome};
-use tidewater_protocol::{GroupId, RpcError};
+use tidewater_protocol::{FORWARD, GroupId, RpcError};
 use tokio::time::Instant;
 
 use crate::hedge::Leg;
-use crate::retry::Purpose;
+use crate::retry::{Heard, Purpose, term_jump_in};
 use crate::{Client, Error, Result};
 
 /// A client that makes more than this many writes in this time is busy, and must not wait for rounds. Nodes count alike.
@@ -65,36 +66,38 @@ impl Client {
         let (mut retry, rewinds) = (self.retry(Purpose::Write, deadline), self.era().rewinds);
         let route = self.choose(group, &self.retry(Purpose::Read, deadline));
         let peer = route.peer.clone();
-        let mut datagram = pin!(peer.call_once(request, self.user.uid).fuse());
+        let mut first = pin!(self.send_home(&peer, request).fuse());
+        self.count_request();
         let leg = Leg { group, node: route.node, peer: &peer, began: Instant::now() };
         let better_node = || self.until_unresponsive(leg);
-        let failure = match retry.wait_for(&peer, &mut datagram, better_node).await {
-            Ok(Some((outcome, news))) => {
-                self.count_request();
-                return Ok(self.answered(route, &retry, (outcome, Some(news), Bytes::new())));
-            }
-            Ok(None) => None,
-            Err(failure) => Some(failure).inspect(|_| self.count_request()),
+        let failure = match retry.wait_for(&peer, &mut first, better_node).await {
+            Ok(heard) => return Ok(self.answered(route, &retry, heard)),
+            Err(failure @ RpcError::Deferred { .. }) => return Err(Error::Refused(failure)),
+            // The retry loop asks the other replicas before it believes that.
+            Err(RpcError::PrimaryUnreachable) => RpcError::Behind,
+            Err(RpcError::Lost) if planted::is(Bug::TakeSilenceForRefusal) => RpcError::Behind,
+            Err(failure) => failure,
         };
-        if let Some(failure) = failure {
-            let failure = match failure {
-                RpcError::Deferred { .. } => return Err(Error::Refused(failure)),
-                // The retry loop asks the other replicas before it believes that.
-                RpcError::PrimaryUnreachable => RpcError::Behind,
-                RpcError::Lost if planted::is(Bug::TakeSilenceForRefusal) => RpcError::Behind,
-                failure => failure,
-            };
-            // No node's connection has been tried yet, this one's included.
-            retry.recover(failure, route.replicas + 1).await?;
-        }
+        // A lost packet is no reason to shun the node, or to count it as tried.
+        retry.recover(failure, route.replicas + 1).await?;
         tokio::select! {
             biased;
-            Ok(Some((outcome, news))) = datagram => {
-                self.hear_of_term_jump(news.term_jump);
+            Ok((outcome, news, payload)) = first => {
+                self.hear_of_term_jump(term_jump_in(news, &payload));
                 Ok(outcome)
             }
             outcome = Box::pin(self.call_patiently(retry, group, request, rewinds, None)) => outcome,
         }
+    }
+
+    /// Where a datagram will not do, as in a flood of reads, the write still goes to the same node. The client may have no
+    /// connection to the leader, and a crowd's handshakes would come at the worst time.
+    async fn send_home(&self, peer: &Peer, request: &Mutate) -> Result<Heard<Outcome>, RpcError> {
+        if let Some((outcome, news)) = peer.call_once(request, self.user.uid).await? {
+            return Ok((outcome, Some(news), Bytes::new()));
+        }
+        let (outcome, payload) = peer.call_with(request, Bytes::from_static(FORWARD)).await?;
+        Ok((outcome, None, payload))
     }
 }
 
