@@ -88,7 +88,7 @@ fn expire_if_from_lost_history(
 }
 
 /// Refuses what a region forwards once it is being retired, so that it gains no more files.
-fn require_active_region(node: &Node, context: &Context) -> Result<(), RpcError> {
+pub fn require_active_region(node: &Node, context: &Context) -> Result<(), RpcError> {
     let Role::Meta(from) = *context.role else { return Ok(()) };
     let map = node.map.read();
     let is_active = |region| map.region_state(region) == RegionState::Active;

@@ -2,9 +2,10 @@
 
 use tidewater_net::Context;
 use tidewater_protocol::write::Outcome;
-use tidewater_protocol::{GroupId, Role, RpcError};
+use tidewater_protocol::{GroupId, RpcError};
 
 use super::admit::Admitted;
+use super::route::is_from_afar;
 use crate::node::Node;
 use crate::primary_lease;
 
@@ -15,8 +16,7 @@ pub async fn confirm(
     Admitted { reserve, quotas, arrival, .. }: Admitted,
     outcome: Outcome,
 ) -> Result<Outcome, RpcError> {
-    let is_near = |id| node.map.read().nodes.get(&id).is_some_and(|it| it.region == node.region);
-    if matches!(*context.role, Role::Meta(from) if !is_near(from)) {
+    if is_from_afar(node, context) {
         // Another region holds this answer until all of its shards have reached this time.
         node.seals.want(outcome.time);
     }

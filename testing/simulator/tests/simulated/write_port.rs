@@ -19,7 +19,7 @@ use tidewater_simulator::sim::{Death, Detail, Route, Side, Trouble, World};
 use tidewater_simulator::sweep::{cores, sweep};
 use tokio::time::{Instant, sleep};
 
-use crate::{EAST, WEST, check, check_and_catch};
+use crate::{EAST, NORTH, WEST, check, check_and_catch};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -237,6 +237,46 @@ fn a_crowd_writes_while_packets_are_lost_repeated_and_overtaken_and_nodes_die() 
     };
     let run = |seed| World::run(seed, Detail::from_environment(), scenario);
     sweep(0..4, cores(), run, |_, report| {
+        report.assert_passed();
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+/// The north is 100 ms away, and a write there usually takes up to 150.
+#[test]
+fn a_leader_that_stops_costs_a_crowd_afar_under_a_quarter_of_a_second() {
+    let scenario = async |world: World| {
+        let cluster = &Cluster::found(world, Shape { regions: 3, ..Shape::default() }).await?;
+        let (crowd, began) = (callers(cluster, NORTH, 120).await, Instant::now());
+        let victim = cluster.leader(GroupId::Coordinator).await?;
+        let member = async |(n, Caller { client, .. }): (usize, &Caller)| {
+            let mut longest = Duration::ZERO;
+            client.make_dir(format!("/{n}"), 0o777).await.unwrap();
+            for step in (0..).take_while(|_| began.elapsed() < 2200 * MS) {
+                sleep(cluster.world.draw_ms(0..40)).await;
+                let (path, began) = (format!("/{n}/{step}"), Instant::now());
+                client.put(&path, "x").await.unwrap();
+                longest = longest.max(began.elapsed());
+                client.stat(&path).await.unwrap();
+            }
+            longest
+        };
+        let fault = async {
+            sleep(1500 * MS).await;
+            assert!(writes_at_ports(cluster, NORTH).await > 200);
+            match cluster.world.seed() % 2 {
+                0 => victim.machine.set_paused(true),
+                _ => victim.machine.stop(Death::Kill),
+            }
+        };
+        let (waits, ()) = tokio::join!(join_all(crowd.iter().enumerate().map(member)), fault);
+        let longest = waits.into_iter().max().unwrap();
+        eprintln!("LONGEST {} {longest:?}", cluster.world.seed());
+        assert!(longest < (150 + 250) * MS, "{longest:?}");
+        Ok::<_, Violation>(())
+    };
+    let run = |seed| World::run(seed, Detail::from_environment(), scenario);
+    sweep(0..2, cores(), run, |_, report| {
         report.assert_passed();
         ControlFlow::<()>::Continue(())
     });
