@@ -78,7 +78,8 @@ impl Node {
 
     /// A listed file that release 0.2 has brought back from a backup may still be due to be purged with its last copy.
     async fn recount_after_upgrade(&self) {
-        if planted::is(Bug::OverlookShares) {
+        // A sweep notes a loss too, so the first failover of a new cluster's coordinator would start a pass.
+        if self.map().upgraded_at.is_none() || planted::is(Bug::OverlookShares) {
             return;
         }
         let mark = Since::in_base(());

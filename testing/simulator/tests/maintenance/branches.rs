@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 use tidewater_client::{Error, Excerpt, FsError, Onto};
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::planted::{Bug, plant};
-use tidewater_protocol::{Date, Entry, MAX_EARLIER_BRANCHES, ShardId};
+use tidewater_protocol::{ClusterMap, Date, Entry, MAX_EARLIER_BRANCHES, ShardId};
 use tidewater_simulator::cluster::{Node, Shape};
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tokio::time::sleep;
@@ -231,6 +232,8 @@ fn and_so_does_one_that_came_back_before_an_upgrade() {
         plant(Some(Bug::OverlookShares));
         bring_back_an_original(shelf, 0).await;
         assert!(shelf.until_sound(EAST).await.is_err_and(|why| why.0.contains(LOG)));
+        let upgraded_at = Some(Since::in_base(shelf.client(EAST).now()));
+        shelf.cluster.set_map(ClusterMap { upgraded_at, ..shelf.cluster.map() }).await?;
         plant(None);
         shelf.client(EAST).remove("/home/copy").await.unwrap();
         pass_s(60).await;

@@ -120,3 +120,26 @@ fn it_goes_on_where_it_stopped_when_its_leader_dies_or_all_restart() {
         Ok(())
     });
 }
+
+/// The new leader sweeps the intents of the old, which is no reason to read the whole tree.
+#[test]
+fn none_follows_a_failover_amid_a_transaction() {
+    check(0..2, two_sets(1, 3), async |shelf| {
+        let (cluster, client) = (shelf.cluster, shelf.client(EAST));
+        for round in 0..3 {
+            let leader = cluster.leader(GroupId::Coordinator).await?;
+            let make =
+                async |it| _ = client.make_dir(format!("/made-{round}-{it}").as_str(), 0o755).await;
+            let kill = async {
+                let begun = cluster.until_a_transaction_has_begun().await;
+                leader.machine.stop(Death::Kill);
+                begun
+            };
+            futures::join!(stream::iter(0..64).for_each_concurrent(8, make), kill).1?;
+            leader.start();
+            pass_s(20).await;
+        }
+        assert_eq!(state(cluster).await, (Progress::default(), None));
+        Ok(())
+    });
+}
