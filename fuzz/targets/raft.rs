@@ -31,15 +31,20 @@ struct Register;
 
 impl Machine for Register {
     type Output = ();
+    type Command = Vec<u8>;
+
+    fn decode(_: GroupId, command: &[u8]) -> Result<Vec<u8>, KvError> {
+        Ok(command.to_vec())
+    }
 
     fn apply(
         &mut self,
         state: &mut dyn State,
         _: u64,
         _: &mut Time,
-        it: &[u8],
+        it: Vec<u8>,
     ) -> Result<(), KvError> {
-        state.write(b"last", Write::Put(it));
+        state.write(b"last", Write::Put(&it));
         Ok(())
     }
 }

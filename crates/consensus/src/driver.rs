@@ -12,7 +12,7 @@ use tokio::sync::mpsc::Receiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::addresses::Addresses;
-use crate::applier::Progress;
+use crate::applier::{Outcome, Progress, Runner};
 use crate::job::{Done, Job};
 use crate::links::TICK;
 use crate::message::Envelope;
@@ -23,20 +23,24 @@ use crate::{Disks, Machine};
 const TURN_ENVELOPES: usize = 256;
 const TURN_REQUESTS: usize = 4096;
 
+/// No batch begins while so many cold ones wait for the disk. It is as many as readers may keep busy.
+const MAX_COLD_BATCHES: usize = 32;
+
 pub struct Driver<M: Machine> {
     env: Env,
     node: Node<M>,
     disks: Disks,
     addresses: Arc<Addresses>,
     jobs: FuturesUnordered<Task<Result<Done, KvError>>>,
-    batches: FuturesUnordered<Task<Result<Vec<Progress>, KvError>>>,
+    batches: FuturesUnordered<Task<Result<Outcome<M>, KvError>>>,
+    cold_batches: FuturesUnordered<Task<Result<Vec<Progress>, KvError>>>,
     log_times: JobTimes,
 }
 
 impl<M: Machine> Driver<M> {
     pub fn new(env: Env, node: Node<M>, disks: Disks, addresses: Arc<Addresses>) -> Driver<M> {
-        let (jobs, batches, log_times) = Default::default();
-        Driver { env, node, disks, addresses, jobs, batches, log_times }
+        let (jobs, batches, cold_batches, log_times) = Default::default();
+        Driver { env, node, disks, addresses, jobs, batches, cold_batches, log_times }
     }
 
     /// Runs until there is a fault, or nobody is left to make requests.
@@ -66,7 +70,8 @@ impl<M: Machine> Driver<M> {
                     continue;
                 }
                 Some(done) = self.jobs.next() => self.node.handle_done(done?)?,
-                Some(progress) = self.batches.next() => self.node.handle_applied(progress?)?,
+                Some(outcome) = self.batches.next() => self.handle_outcome(outcome?)?,
+                Some(progress) = self.cold_batches.next() => self.node.handle_progress(progress?)?,
                 request = requests.recv() => match request {
                     Some(request) => first_request = Some(request),
                     None => return Ok(()),
@@ -81,8 +86,11 @@ impl<M: Machine> Driver<M> {
             while let Some(Some(done)) = self.jobs.next().now_or_never() {
                 self.node.handle_done(done?)?;
             }
-            while let Some(Some(progress)) = self.batches.next().now_or_never() {
-                self.node.handle_applied(progress?)?;
+            while let Some(Some(outcome)) = self.batches.next().now_or_never() {
+                self.handle_outcome(outcome?)?;
+            }
+            while let Some(Some(progress)) = self.cold_batches.next().now_or_never() {
+                self.node.handle_progress(progress?)?;
             }
             drain(&mut envelopes, TURN_ENVELOPES).for_each(|envelope| self.deliver(envelope));
             for request in first_request.into_iter().chain(drain(&mut requests, TURN_REQUESTS)) {
@@ -118,15 +126,22 @@ impl<M: Machine> Driver<M> {
 
     /// Runs small batches here, and hands the others to threads that may block.
     fn apply(&mut self) -> Result<(), KvError> {
-        while let Some(batch) = self.node.poll_batch() {
+        while self.cold_batches.len() < MAX_COLD_BATCHES
+            && let Some(batch) = self.node.poll_batch()
+        {
             if self.node.is_small(&batch) {
-                self.node.handle_applied(batch.run()?)?;
+                self.handle_outcome(batch.run_resident(Runner::Driver)?)?;
                 self.node.turn();
             } else {
-                self.batches.push(self.env.blocking(move || batch.run()));
+                self.batches.push(self.env.blocking(move || batch.run_resident(Runner::Thread)));
             }
         }
         Ok(())
+    }
+
+    fn handle_outcome(&mut self, Outcome { progress, cold }: Outcome<M>) -> Result<(), KvError> {
+        self.cold_batches.extend(cold.into_iter().map(|it| self.env.blocking(move || it.run())));
+        self.node.handle_applied(progress)
     }
 
     /// Starts the disk jobs and sends the envelopes that the turn has produced.

@@ -8,6 +8,28 @@ pub trait Machine: Send + Sync + Sized + 'static {
     /// What a command's proposer gets back.
     type Output: Send + 'static;
 
+    /// What a log entry asks of it.
+    type Command;
+
+    /// Reads a command as it was proposed for `group`.
+    fn decode(group: GroupId, command: &[u8]) -> Result<Self::Command, KvError>;
+
+    /// Whether a command takes some microseconds, if memory has its rows. No other is applied on the driver's task.
+    fn is_brief(_command: &Self::Command) -> bool {
+        true
+    }
+
+    /// Reads the rows that `command` will read, as a [`Rehearsal`](tidewater_kv::Rehearsal), so that those on the disk can
+    /// be fetched before the group is locked. Returns whether it will surely read no others. Only time depends on this.
+    fn rehearse(
+        &self,
+        _state: &dyn State,
+        _now: Time,
+        _command: &Self::Command,
+    ) -> Result<bool, KvError> {
+        Ok(true)
+    }
+
     /// Runs the command at `index` of the log. `now` is later than that of any earlier entry, and
     /// the machine may raise it. A fault stops the node.
     fn apply(
@@ -15,7 +37,7 @@ pub trait Machine: Send + Sync + Sized + 'static {
         state: &mut dyn State,
         index: u64,
         now: &mut Time,
-        command: &[u8],
+        command: Self::Command,
     ) -> Result<Self::Output, KvError>;
 
     /// The log's term jumps after the entry that was applied last, at `time`. So the group may once have had

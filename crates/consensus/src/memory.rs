@@ -168,7 +168,7 @@ impl MemoryDisks {
         self.0.lock().full = full;
     }
 
-    /// Makes the store say that its reads are slow, so that readers leave them to blocking work.
+    /// Makes the store say that its reads may wait, so that readers and batches leave them to blocking work.
     pub fn set_slow(&self, slow: bool) {
         self.0.lock().slow = slow;
     }
@@ -332,7 +332,7 @@ impl Source for Tenant {
         }))
     }
 
-    fn is_slow(&self) -> bool {
+    fn may_wait(&self) -> bool {
         self.lock().slow
     }
 }

@@ -29,12 +29,14 @@ impl Payload {
         data.first() == Some(&2)
     }
 
+    /// The parts of a [`Payload::Command`], without a copy.
+    pub fn command(data: &[u8]) -> Option<(Time, &[u8])> {
+        Payload::is_command(data).then(|| codec::decode_borrowed(&data[1..]))?
+    }
+
     /// The time in an entry's data, if it has one.
     pub fn stamp(data: &[u8]) -> Option<Time> {
-        match codec::decode(data).ok()? {
-            Payload::Command(stamp, _) => Some(stamp),
-            Payload::Members(_) | Payload::Proof { .. } => None,
-        }
+        Payload::command(data).map(|(stamp, _)| stamp)
     }
 }
 

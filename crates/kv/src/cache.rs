@@ -60,7 +60,7 @@ impl Cache {
     pub fn new(bytes: u64) -> Cache {
         let (runs, rows) =
             (items(bytes / 3, TYPICAL_RUN_BYTES), items(bytes / 3 * 2, TYPICAL_ROW_BYTES));
-        Cache { runs, rows, owners: AtomicU64::new(0), has_filled: AtomicBool::new(false) }
+        Cache { runs, rows, owners: AtomicU64::new(0), has_filled: AtomicBool::new(bytes == 0) }
     }
 
     pub(crate) fn new_owner(&self) -> Owner {
@@ -69,10 +69,14 @@ impl Cache {
 
     /// Whether a run can be brought in without pushing another out.
     pub(crate) fn has_spare_room(&self) -> bool {
-        if !self.has_filled.load(Relaxed) && self.runs.weight() >= self.runs.capacity() / 4 * 3 {
+        !self.has_filled.load(Relaxed)
+    }
+
+    /// Must follow the growth of runs now and then. It takes the lock of every part.
+    pub(crate) fn measure_room(&self) {
+        if self.has_spare_room() && self.runs.weight() >= self.runs.capacity() / 4 * 3 {
             self.has_filled.store(true, Relaxed);
         }
-        !self.has_filled.load(Relaxed)
     }
 
     pub(crate) fn segment_bytes(&self) -> usize {

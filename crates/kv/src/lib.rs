@@ -14,7 +14,7 @@
 //! 2. `overlay`, `layer`, `records` and `order`: the writes that are still in memory, and how they are flushed.
 //!    `cells` is a shortcut to a machine's settings.
 //! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `row`, `run` and
-//!    `front` are what it holds, and `resident` lets a reader avoid waiting for a slow disk.
+//!    `front` are what it holds, and `tables` what it need not. `resident` and `rehearsal` avoid waiting for the disk.
 //!    `detached` lets it scan without holding up the writer.
 //! 4. `disk`: the real store, on fjall. `damage` says what becomes of files that are wrong, and
 //!    `sectors` tells those from a disk that fails. `room` is how full that disk is.
@@ -29,6 +29,7 @@ mod layer;
 mod order;
 mod overlay;
 mod records;
+mod rehearsal;
 mod resident;
 mod room;
 mod row;
@@ -38,12 +39,14 @@ mod sectors;
 mod state;
 mod store;
 mod stored;
+mod tables;
 mod value;
 
 pub use cache::Cache;
 pub use damage::{CorruptionGuard, Trouble};
 pub use disk::{DiskStore, Salvage};
 pub use overlay::{Changes, Overlay};
+pub use rehearsal::Rehearsal;
 pub use resident::Miss;
 pub use room::Room;
 pub use run::IN_RUN;

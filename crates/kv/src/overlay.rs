@@ -21,6 +21,9 @@ pub struct Overlay {
     /// On its way to the store. Until it is there, it answers for its keys.
     flushing: Arc<Layer>,
     cells: Cells,
+    /// No row that only the store has was written later than the first time, and none in `flushing` later than the second.
+    stored_until: u64,
+    flushing_until: u64,
 }
 
 /// The writes that an [`Overlay`] has handed over for the store.
@@ -60,12 +63,22 @@ impl Overlay {
     /// may write to them while this is in use.
     pub fn new(below: Arc<dyn Source>, cache: Arc<Cache>, prefix: Bytes) -> Overlay {
         let below = Arc::new(Stored::new(below, cache, prefix));
-        Overlay {
-            below,
-            dirty: Layer::default(),
-            flushing: Arc::default(),
-            cells: Cells::default(),
-        }
+        Overlay::of(below, Layer::default(), Arc::default())
+    }
+
+    fn of(below: Arc<Stored>, dirty: Layer, flushing: Arc<Layer>) -> Overlay {
+        let (cells, stored_until, flushing_until) = (Cells::default(), u64::MAX, u64::MAX);
+        Overlay { below, dirty, flushing, cells, stored_until, flushing_until }
+    }
+
+    /// Says that no row of the store was written later than `time`.
+    pub fn stored_until(self, time: u64) -> Overlay {
+        Overlay { stored_until: time, flushing_until: time, ..self }
+    }
+
+    /// See [`Source::may_wait`].
+    pub fn may_wait(&self) -> bool {
+        self.below.may_wait()
     }
 
     /// About how much memory the writes since the last flush began take. Only a flush lowers it.
@@ -73,9 +86,10 @@ impl Overlay {
         self.dirty.size_bytes()
     }
 
-    /// Hands over the writes so far. Call [`Overlay::end_flush`] after [`Changes::written`].
-    pub fn begin_flush(&mut self) -> Changes {
+    /// Hands over the writes so far, none of which is later than `time`. Call [`Overlay::end_flush`] after [`Changes::written`].
+    pub fn begin_flush(&mut self, time: u64) -> Changes {
         assert!(self.flushing.is_empty(), "one flush at a time");
+        self.flushing_until = time;
         let next = self.dirty.successor();
         self.flushing = Arc::new(std::mem::replace(&mut self.dirty, next));
         Changes {
@@ -87,18 +101,12 @@ impl Overlay {
 
     /// Forgets the writes that were handed over.
     pub fn end_flush(&mut self) {
-        self.flushing = Arc::default();
+        (self.flushing, self.stored_until) = (Arc::default(), self.flushing_until);
     }
 
     /// A copy that later writes do not reach, given the store as it is at this moment.
     pub fn freeze(&self, frozen: Arc<dyn Source>) -> Overlay {
-        let (dirty, flushing) = (self.dirty.clone(), self.flushing.clone());
-        Overlay {
-            below: Arc::new(self.below.within(frozen)),
-            dirty,
-            flushing,
-            cells: Cells::default(),
-        }
+        Overlay::of(Arc::new(self.below.within(frozen)), self.dirty.clone(), self.flushing.clone())
     }
 
     /// Every key from `from` on.
@@ -108,6 +116,13 @@ impl Overlay {
 
     fn range(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
         covered(self.below.scan(from, to), [&self.flushing, &self.dirty], from, to)
+    }
+
+    /// See [`State::scan_since`]. There is nothing if the store is needed.
+    pub(crate) fn scan_unflushed(&self, from: &[u8], to: &[u8], time: u64) -> Option<Scan<'_>> {
+        let layers = [&self.flushing, &self.dirty];
+        (time >= self.stored_until)
+            .then(|| covered(Box::new(std::iter::empty()), layers, from, Some(to)))
     }
 
     fn unflushed(&self, from: &[u8], to: &[u8]) -> impl Iterator<Item = Change<'_>> {
@@ -152,6 +167,10 @@ impl State for Overlay {
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
         self.range(from, Some(to))
+    }
+
+    fn scan_since(&self, from: &[u8], to: &[u8], time: u64) -> Scan<'_> {
+        self.scan_unflushed(from, to, time).unwrap_or_else(|| self.scan(from, to))
     }
 
     fn write(&mut self, key: &[u8], write: Write) {

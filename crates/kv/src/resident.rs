@@ -1,4 +1,4 @@
-//! Reading without waiting for a slow disk.
+//! Reading without waiting for the disk.
 //!
 //! A reader that waits for the disk holds up its thread. It also holds its group's lock, so the writer
 //! waits, and all later readers behind the writer. So a reader gives up at the first miss, has that
@@ -21,6 +21,10 @@ pub struct Miss {
 }
 
 impl Miss {
+    pub(crate) fn unless_none(overlay: &Overlay, wanted: Vec<Wanted>) -> Result<(), Miss> {
+        if wanted.is_empty() { Ok(()) } else { Err(Miss { stored: overlay.below.clone(), wanted }) }
+    }
+
     /// Brings it into the cache. This blocks, and needs no lock on the overlay.
     pub fn fetch(self) -> Result<(), KvError> {
         self.wanted.iter().try_for_each(|wanted| self.stored.fetch(wanted))
@@ -28,20 +32,15 @@ impl Miss {
 }
 
 impl Overlay {
-    /// Runs `read`, unless the store is slow and it needs a row or a run from there. Scans that no
+    /// Runs `read`, unless it needs a row or a run from the disk. Scans that no
     /// cache could answer still go to the store.
     pub fn if_resident<R>(&self, read: impl FnOnce(&dyn State) -> R) -> Result<R, Miss> {
-        if !self.below.is_slow() {
+        if !self.may_wait() {
             return Ok(read(self));
         }
         let resident = Resident { overlay: self, wanted: RefCell::default() };
         let result = read(&resident);
-        let wanted = resident.wanted.into_inner();
-        if wanted.is_empty() {
-            Ok(result)
-        } else {
-            Err(Miss { stored: self.below.clone(), wanted })
-        }
+        Miss::unless_none(self, resident.wanted.into_inner()).map(|()| result)
     }
 }
 
@@ -76,6 +75,10 @@ impl State for Resident<'_> {
             Some(wanted) => Box::new(std::iter::once(Err(self.give_up(wanted)))),
             None => self.overlay.scan(from, to),
         }
+    }
+
+    fn scan_since(&self, from: &[u8], to: &[u8], time: u64) -> Scan<'_> {
+        self.overlay.scan_unflushed(from, to, time).unwrap_or_else(|| self.scan(from, to))
     }
 
     fn has_rows(&self, key: &[u8], rows: usize) -> bool {

@@ -45,6 +45,12 @@ pub trait State {
     /// Every key from `from` up to, but not including, `to`. Empty unless `from < to`.
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_>;
 
+    /// The same, for a reader who wants no row that was last written at `time` or before. It may leave those out, which
+    /// spares it the store if nothing later has been flushed. Times are those of [`Overlay::begin_flush`](crate::Overlay::begin_flush).
+    fn scan_since(&self, from: &[u8], to: &[u8], _time: u64) -> Scan<'_> {
+        self.scan(from, to)
+    }
+
     /// Changes what is at `key`.
     fn write(&mut self, key: &[u8], write: Write);
 

@@ -18,8 +18,8 @@ pub trait Source: Send + Sync {
     /// Every key from `from` up to, but not including, `to`. Empty unless `from < to`.
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_>;
 
-    /// Whether reads have lately taken longer than handing them to another thread would.
-    fn is_slow(&self) -> bool {
+    /// Whether a read can have to wait for a disk. However quick the last ones were, the next may not be.
+    fn may_wait(&self) -> bool {
         false
     }
 

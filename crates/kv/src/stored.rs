@@ -13,13 +13,19 @@ use crate::front::Front;
 use crate::layer::Change;
 use crate::row::{Row, place_of};
 use crate::run::{Head, head_of};
-use crate::{KvError, Scan, Source, ValueRef};
+use crate::tables::Tables;
+use crate::{IN_RUN, KvError, Scan, Source, ValueRef};
+
+/// How many rows of a scan are fetched: twice as many as one command prunes.
+const FETCHED_ROWS: usize = 64;
 
 pub struct Stored {
     source: Arc<dyn Source>,
     pub prefix: Bytes,
     cache: Arc<Cache>,
     owner: Owner,
+    may_wait: bool,
+    tables: Tables,
     /// How many flushes the cache has been told of. It is locked while it is being told.
     flushes: RwLock<u64>,
 }
@@ -28,6 +34,8 @@ pub struct Stored {
 pub enum Wanted {
     Row(Key),
     Run(Head),
+    /// The first rows from one key up to another.
+    Scan(Key, Bytes),
 }
 
 /// A run's front as the cache had it at one moment.
@@ -41,7 +49,8 @@ pub struct Seen {
 
 impl Stored {
     pub fn new(source: Arc<dyn Source>, cache: Arc<Cache>, prefix: Bytes) -> Stored {
-        Stored { source, prefix, owner: cache.new_owner(), cache, flushes: RwLock::new(0) }
+        let (owner, may_wait, tables) = (cache.new_owner(), source.may_wait(), Tables::default());
+        Stored { source, prefix, owner, may_wait, tables, cache, flushes: RwLock::new(0) }
     }
 
     /// The same prefix of another source.
@@ -54,8 +63,8 @@ impl Stored {
         [&self.prefix, key].concat()
     }
 
-    pub fn is_slow(&self) -> bool {
-        self.source.is_slow()
+    pub fn may_wait(&self) -> bool {
+        self.may_wait
     }
 
     pub fn snapshot_to_scan(&self) -> Option<Arc<dyn Source>> {
@@ -77,6 +86,9 @@ impl Stored {
 
     /// The value at `key`, or what to read for it.
     pub fn cached(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, Wanted> {
+        if key.first().is_some_and(|&tag| self.tables.is_empty(tag)) {
+            return Ok(None);
+        }
         let run = head_of(key).map(|head| (head, self.cache.runs.peek(&(self.owner, head))));
         if let Some((_, Some(front))) = &run
             && front.covers(key)
@@ -103,8 +115,13 @@ impl Stored {
 
     pub fn fetch(&self, wanted: &Wanted) -> Result<(), KvError> {
         match wanted {
+            // Several steps of one piece of work may have missed it.
+            Wanted::Row(key) if self.cached(key).is_ok() => Ok(()),
             Wanted::Row(key) => self.load_row(key).map(drop),
             Wanted::Run(head) => self.load_run(*head).map(drop),
+            Wanted::Scan(from, to) => {
+                self.scan(from, Some(to)).take(FETCHED_ROWS).try_for_each(|row| row.map(drop))
+            }
         }
     }
 
@@ -112,6 +129,11 @@ impl Stored {
     pub fn wanted_to_scan(&self, from: &[u8], to: &[u8]) -> Option<Wanted> {
         let head = run_around(from, to)?;
         (!self.cache.runs.contains_key(&(self.owner, head))).then_some(Wanted::Run(head))
+    }
+
+    /// Whether a scan is known to begin without the store.
+    pub fn is_cached_to_scan(&self, from: &[u8], to: &[u8]) -> bool {
+        run_around(from, to).and_then(|head| self.front(&head)).is_some_and(|it| it.covers(from))
     }
 
     /// The keys from `from` up to `to`, or to the last.
@@ -170,6 +192,9 @@ impl Stored {
         let mut flushes = self.flushes.write();
         *flushes += 1;
         for &(key, value) in changes {
+            if let (Some(&tag), Some(_)) = (key.first(), value) {
+                self.tables.note(tag, true);
+            }
             let place = place_of(self.owner, key);
             if self.cache.rows.contains_key(&place) {
                 // This fails only if the row has just been evicted.
@@ -184,6 +209,7 @@ impl Stored {
                 let _ = self.cache.runs.replace((self.owner, head), front.into(), true);
             }
         }
+        self.cache.measure_room();
     }
 
     pub fn load_row(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
@@ -193,6 +219,13 @@ impl Stored {
             let row = Row::new(self.owner, key, value.as_deref());
             self.cache.rows.insert(place_of(self.owner, key), row);
         });
+        if let (None, &[tag @ ..IN_RUN, _, ..]) = (&value, key)
+            && !self.tables.is_known(tag)
+        {
+            // If a flush brings the first row meanwhile, the overlay answers for that until it has been noted too.
+            let first = self.scan_in(&*self.source, &[tag], Some(&[tag + 1])).next().transpose()?;
+            self.tables.note(tag, first.is_some());
+        }
         Ok(value)
     }
 
@@ -211,6 +244,7 @@ impl Stored {
         *front = front.extended(rows, self.cache.segment_bytes())?.into();
         let cache = || self.cache.runs.insert((self.owner, *head), front.clone());
         self.unless_flushed_since(*flushes, cache);
+        self.cache.measure_room();
         Ok(())
     }
 

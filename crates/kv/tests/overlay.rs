@@ -1,5 +1,6 @@
 //! An overlay on the real store behaves like a plain map, whenever it is flushed and whatever is cached.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,8 +9,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use tempfile::TempDir;
 use tidewater_kv::{
-    Batch, Cache, Changes, CorruptionGuard, DiskStore, IN_RUN, KvError, MemoryState, Overlay, Scan,
-    Source, State, Store, Write, successor,
+    Batch, Cache, Changes, CorruptionGuard, DiskStore, IN_RUN, KvError, MemoryState, Overlay,
+    Rehearsal, Scan, Source, State, Store, Write, successor,
 };
 
 /// It ends in 0xff, and has neighbours on both sides that must never show.
@@ -63,11 +64,13 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
     store.write(NEIGHBOURS.map(|key| (key.into(), Some("foreign".into()))).into(), false).unwrap();
     let (mut state, mut model) = (overlay(store.clone()), MemoryState::default());
     let (mut flushes, mut changes, mut frozen, mut detached) = (0, None, Vec::new(), Vec::new());
+    let mut written = BTreeMap::new();
     for step in steps.into_iter().chain(vec![Step::Flush; 7]) {
         match step {
             Step::Put(key, value) => {
                 let is_insert = model.get(&key).unwrap().is_none() && value.len() % 2 == 0;
                 let write = if is_insert { Write::Insert(&value) } else { Write::Put(&value) };
+                written.insert(key.clone(), flushes);
                 state.write(&key, write);
                 model.write(&key, write);
             }
@@ -78,6 +81,19 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
             Step::Read(from, to) => {
                 assert_eq!(state.get(&from).unwrap(), model.get(&from).unwrap());
                 assert_eq!(all(state.scan(&from, &to)), all(model.scan(&from, &to)));
+                // A row that was written since a flush began is found, whatever else is.
+                let recent = all(state.scan_since(&from, &to, flushes.saturating_sub(5)));
+                let is_recent = |row: &(Bytes, _)| written[&row.0] > flushes.saturating_sub(5);
+                let mut wanted = all(model.scan(&from, &to)).into_iter().filter(is_recent);
+                assert!(wanted.all(|row| recent.contains(&row)));
+                let rehearse = |it: &dyn State| {
+                    (it.get(&from).unwrap().map(Bytes::from), all(it.scan(&from, &to)))
+                };
+                let mut rehearsal = Rehearsal::default();
+                let found = (0..2).find_map(|_| {
+                    rehearsal.run(&state, rehearse).map_err(|it| it.fetch().unwrap()).ok()
+                });
+                assert!(found.is_none_or(|found| found == rehearse(&model)));
                 if let Some(head) = from.get(..9) {
                     let rows =
                         Bytes::from(format!("{:?}", all(model.scan(head, &successor(head)))));
@@ -87,7 +103,7 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
             }
             Step::Flush => {
                 match flushes % 4 {
-                    0 => changes = Some(state.begin_flush()),
+                    0 => changes = Some(state.begin_flush(flushes)),
                     1 => {
                         let mut batch = Batch::new();
                         changes.as_ref().unwrap().add_to(&mut batch);
@@ -163,7 +179,7 @@ impl Source for Slow {
         Box::new(self.after_reading(all(self.store.scan(from, to))).into_iter().map(Ok))
     }
 
-    fn is_slow(&self) -> bool {
+    fn may_wait(&self) -> bool {
         true
     }
 }
@@ -180,7 +196,7 @@ fn a_fetch_fills_the_cache_unless_a_flush_overtakes_it() {
 
         let miss = read(&state).unwrap_err();
         state.write(key, Write::Put(b"new"));
-        *slow.overtaking.lock() = Some(state.begin_flush());
+        *slow.overtaking.lock() = Some(state.begin_flush(0));
         miss.fetch().unwrap();
         state.end_flush();
 

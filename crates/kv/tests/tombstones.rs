@@ -46,7 +46,7 @@ fn check(live: u32, name: fn(u32) -> u32) {
             state.write(&key(number + live), Write::Put(&[0; 100]));
             state.write(&key(number), Write::Delete);
         }
-        let (changes, mut batch) = (state.begin_flush(), Batch::new());
+        let (changes, mut batch) = (state.begin_flush(0), Batch::new());
         changes.add_to(&mut batch);
         store.rows.lock().extend(batch);
         changes.written();

@@ -23,6 +23,12 @@ pub enum Kind {
     Registry(Registry),
 }
 
+pub enum Command {
+    Shard(Logged<shard::Command>),
+    Coordinator(Logged<coordinator::Command>),
+    Registry(Box<Logged<registry::Command>>),
+}
+
 pub enum Output {
     Shard(shard::Output),
     Coordinator(coordinator::Output),
@@ -49,18 +55,45 @@ impl Machine {
 
 impl tidewater_consensus::Machine for Machine {
     type Output = Output;
+    type Command = Command;
+
+    fn decode(group: GroupId, command: &[u8]) -> Result<Command, KvError> {
+        match group {
+            GroupId::Shard(_) => decode(command).map(Command::Shard),
+            GroupId::Coordinator => decode(command).map(Command::Coordinator),
+            GroupId::Registry => decode(command).map(Box::new).map(Command::Registry),
+        }
+    }
+
+    fn is_brief(command: &Command) -> bool {
+        match command {
+            Command::Shard(logged) => logged.command.is_brief(),
+            Command::Coordinator(logged) => logged.command.is_brief(),
+            Command::Registry(_) => true,
+        }
+    }
+
+    /// The registry has all of its state in memory.
+    fn rehearse(&self, state: &dyn State, now: Time, command: &Command) -> Result<bool, KvError> {
+        match (&self.kind, command) {
+            (Kind::Shard(it), Command::Shard(logged)) => it.rehearse(state, now, &logged.command),
+            (Kind::Coordinator(it), Command::Coordinator(logged)) => {
+                it.rehearse(state, now, &logged.command)
+            }
+            _ => Ok(true),
+        }
+    }
 
     fn apply(
         &mut self,
         state: &mut dyn State,
         index: u64,
         now: &mut Time,
-        command: &[u8],
+        command: Command,
     ) -> Result<Output, KvError> {
         let level = &self.level;
-        match &mut self.kind {
-            Kind::Shard(it) => {
-                let Logged { offset, command, raise_to } = decode(command)?;
+        match (&mut self.kind, command) {
+            (Kind::Shard(it), Command::Shard(Logged { offset, command, raise_to })) => {
                 // A rise to level 1 is in logs that an earlier release has applied, and must do only what it did there.
                 let leaves_first = raise_to > Level(1) && level.get() == Level::FIRST;
                 level.apply(state, raise_to, |state| {
@@ -70,18 +103,18 @@ impl tidewater_consensus::Machine for Machine {
                     it.apply(state, now, offset, command).map(Output::Shard)
                 })
             }
-            Kind::Coordinator(it) => {
-                let Logged { offset, command, raise_to } = decode(command)?;
+            (Kind::Coordinator(it), Command::Coordinator(Logged { offset, command, raise_to })) => {
                 level.apply(state, raise_to, |state| {
                     it.apply(state, index, now, offset, command).map(Output::Coordinator)
                 })
             }
-            Kind::Registry(it) => {
-                let Logged { command, raise_to, .. } = decode(command)?;
+            (Kind::Registry(it), Command::Registry(logged)) => {
+                let Logged { command, raise_to, .. } = *logged;
                 level.apply(state, raise_to, |state| {
                     Ok(Output::Registry(it.apply(state, *now, command)))
                 })
             }
+            _ => unreachable!("both go by the group's id"),
         }
     }
 

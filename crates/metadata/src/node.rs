@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewater_consensus::{Disks, Host};
-use tidewater_kv::{KvError, Miss, State};
+use tidewater_kv::{KvError, Miss, Rehearsal, State};
 use tidewater_net::{Context, Env, Peer, Peers};
 use tidewater_protocol::node::{DataDisk, Past};
 use tidewater_protocol::{
@@ -224,7 +224,7 @@ impl Node {
         result.map_err(|fault| self.stop(fault))
     }
 
-    /// Like [`Node::read`], unless `read` needs a row that a slow disk has and memory has not.
+    /// Like [`Node::read`], unless `read` needs a row that the disk has and memory has not.
     pub fn read_resident<G: Group, R>(
         &self,
         group: G,
@@ -250,6 +250,25 @@ impl Node {
         for _ in 0..MAX_FETCHES_PER_READ {
             match self.read_resident(group, &mut read)? {
                 Ok(found) => return Ok(found),
+                Err(miss) => Box::pin(self.fetch(miss, &mut admission)).await?,
+            }
+        }
+        self.read(group, read)
+    }
+
+    /// Like [`Node::read_or_fetch`], for background work that scans the store. `read` is run as a [`Rehearsal`].
+    pub async fn rehearse_and_read<G: Group, R>(
+        &self,
+        group: G,
+        read: impl Fn(&G::Machine, &dyn State, Time) -> Result<R, KvError>,
+    ) -> Result<R, RpcError> {
+        let (mut rehearsal, mut admission) = (Rehearsal::default(), None);
+        for _ in 0..MAX_FETCHES_PER_READ {
+            let found = self.host.read(group.id(), |it, state, now| {
+                rehearsal.run(state, |state| read(G::machine(it), state, now))
+            });
+            match found? {
+                Ok(result) => return result.map_err(|fault| self.stop(fault)),
                 Err(miss) => Box::pin(self.fetch(miss, &mut admission)).await?,
             }
         }

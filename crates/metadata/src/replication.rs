@@ -165,7 +165,8 @@ impl Node {
         mut from: Option<Removed>,
     ) -> Result<Option<Removed>, RpcError> {
         for _ in 0..MAX_BATCHES {
-            let held = self.read(id, |shard, state, _| shard.held(state, from.as_ref()))?;
+            let held =
+                self.rehearse_and_read(id, |it, state, _| it.held(state, from.as_ref())).await?;
             from = held.get(HeldVersion::BATCH - 1).map(|last| last.version.clone());
             let released = self.releasable(held, false).await;
             if released.is_empty() {

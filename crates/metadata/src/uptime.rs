@@ -88,15 +88,15 @@ impl Node {
     /// Logs what has been counted, if that is due. A shard in which nothing ages logs nothing.
     pub async fn log_uptime(&self, id: ShardId) -> Result<(), RpcError> {
         let (map, now) = (self.map(), self.now());
-        let is_due = self.read(id, |shard, state, _| {
+        let is_due = self.rehearse_and_read(id, |shard, state, _| {
             // What a purge has left ages by the grace alone.
             let grace = usage::has_remains(state)?.then_some(map.care.region_grace);
             let age = map.retention.min(grace.unwrap_or(Duration::MAX));
             let period = LONGEST_PERIOD.min(age / PERIODS_IN_RETENTION);
             Ok(now.since(shard.uptime().logged_at()) >= period
                 && (grace.is_some() || shard.has_history(state)?))
-        })?;
-        if is_due {
+        });
+        if is_due.await? {
             let counted = self.uptime.0.lock().get_mut(&id).map_or(Duration::ZERO, |count| {
                 *count = count.up_to(self.now());
                 std::mem::take(&mut count.sum)

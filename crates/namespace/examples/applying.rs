@@ -14,7 +14,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_kv::{Batch, Cache, Changes, CorruptionGuard, DiskStore, Overlay, Source, Store};
+use tidewater_kv::{
+    Batch, Cache, Changes, CorruptionGuard, DiskStore, Overlay, Rehearsal, Source, State, Store,
+};
 use tidewater_namespace::coordinator::{self, Driver, Txn};
 use tidewater_namespace::shard::usage::UsageStep;
 use tidewater_namespace::{Coordinator, Shard, level, shard};
@@ -112,6 +114,7 @@ impl Replica {
             let (shard, state) = &mut self.shards[usize::from(id.0)];
             let command = codec::decode(entry).unwrap();
             self.now = self.now.next();
+            rehearse(state, |state| shard.rehearse(state, self.now, &command));
             shard.apply(state, &mut self.now, DateOffset::default(), command).unwrap()
         };
         let outputs = entries.iter().map(apply).collect();
@@ -124,6 +127,7 @@ impl Replica {
         let (coordinator, state) = &mut self.coordinator;
         let command = codec::decode(&entry).unwrap();
         self.now = self.now.next();
+        rehearse(state, |state| coordinator.rehearse(state, self.now, &command));
         let output = coordinator.apply(state, 1, &mut self.now, DateOffset::default(), command);
         self.applying += began.elapsed();
         match (output.unwrap(), &mut self.driver) {
@@ -210,13 +214,20 @@ impl Replica {
         let (began, mut batch) = (Instant::now(), Batch::new());
         let states = self.shards.iter_mut().map(|it| &mut it.1).chain([&mut self.coordinator.1]);
         let mut states: Vec<_> = states.skip(turn).step_by(turns).collect();
-        let changes: Vec<_> = states.iter_mut().map(|it| it.begin_flush()).collect();
+        let changes: Vec<_> = states.iter_mut().map(|it| it.begin_flush(self.now.0)).collect();
         changes.iter().for_each(|it| it.add_to(&mut batch));
         self.store.write(batch, true).unwrap();
         changes.iter().for_each(Changes::written);
         states.iter_mut().for_each(|it| it.end_flush());
         drop(changes);
         self.flushing += began.elapsed();
+    }
+}
+
+fn rehearse<R>(state: &Overlay, read: impl Fn(&dyn State) -> R) {
+    let mut rehearsal = Rehearsal::default();
+    while let Err(miss) = rehearsal.run(state, &read) {
+        miss.fetch().unwrap();
     }
 }
 

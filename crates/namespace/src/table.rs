@@ -9,8 +9,8 @@ use bytes::{Buf, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_kv::{IN_RUN, KvError, State, Write, successor};
-use tidewater_protocol::codec;
 use tidewater_protocol::inspect::Row;
+use tidewater_protocol::{Time, codec};
 
 use crate::Inspection;
 use crate::key::{Key, KeyBytes};
@@ -78,6 +78,11 @@ impl<K: Key, V: Value> Table<K, V> {
         Some(state.get_in_memory(&self.encode(key))?.as_deref().map(V::from_stored).transpose())
     }
 
+    /// Reads a row only so that memory has it.
+    pub fn rehearse(&self, state: &dyn State, key: &K) -> Result<(), KvError> {
+        state.get(&self.encode(key)).map(drop)
+    }
+
     pub fn put(&self, state: &mut dyn State, key: &K, value: &V) {
         state.write(&self.encode(key), Write::Put(&value.to_stored(&mut [0; SHORT_VALUE_BYTES])));
     }
@@ -130,6 +135,20 @@ impl<K: Key, V: Value> Table<K, V> {
         let end = successor(&start);
         from.write(&mut start);
         state.scan(&start, &end).map(|row| row.and_then(Self::decode_row))
+    }
+
+    /// Like [`Table::scan`], where no row that is wanted was written by `time`. See [`State::scan_since`].
+    pub fn scan_since<'a, P: Key, F: Key>(
+        &self,
+        state: &'a dyn State,
+        prefix: &P,
+        from: &F,
+        time: Time,
+    ) -> impl Iterator<Item = Result<(K, V), KvError>> + use<'a, K, V, P, F> {
+        let mut start = self.encode(prefix);
+        let end = successor(&start);
+        from.write(&mut start);
+        state.scan_since(&start, &end, time.0).map(|row| row.and_then(Self::decode_row))
     }
 
     /// The rows whose keys begin with `prefix`, from the first whose whole key reaches `from`.

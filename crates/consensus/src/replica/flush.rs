@@ -4,6 +4,9 @@
 //! checkpoint that says how far they go. Until then the log is the only durable copy of them, so it
 //! is never cut beyond the last flush. Nor is it cut beyond the last that has [settled](tidewater_kv::Writes), or
 //! one bad bit in each voter's store would lose all that was flushed after it.
+//!
+//! The driver never waits for a group's lock here, since whoever has that may be waiting for a core. A group that is
+//! locked is *overdue*: its flush begins as soon as a batch has let go of it, and goes with the next.
 
 use std::collections::VecDeque;
 
@@ -23,39 +26,74 @@ pub struct Flushes {
     /// checkpoint in the store's memtable, which bounds them.
     settled_index: u64,
     unsettled: VecDeque<(u64, u64)>,
+    is_overdue: bool,
+    /// The flush of a group that was overdue.
+    begun: Option<Box<(Checkpoint, Changes)>>,
 }
 
 impl Flushes {
     /// For a state that the store has whole, as of `index`, since `write` or earlier.
     pub fn at(index: u64, write: u64) -> Flushes {
         let unsettled = [(write, index)].into();
-        Flushes { given_index: index, synced_index: index, settled_index: 0, unsettled }
+        let (settled_index, is_overdue, begun) = Default::default();
+        Flushes {
+            given_index: index,
+            synced_index: index,
+            settled_index,
+            unsettled,
+            is_overdue,
+            begun,
+        }
     }
 }
 
 impl<M: Machine> Replica<M> {
     pub fn needs_flush(&self) -> bool {
-        self.flushes.given_index < self.applied_index() || self.awaits_install()
+        self.flushes.given_index < self.applied_index()
+            || self.flushes.begun.is_some()
+            || self.awaits_install()
+    }
+
+    pub fn is_flush_overdue(&self) -> bool {
+        self.flushes.is_overdue
     }
 
     /// What the next flush writes for this group. The checkpoint that installs a snapshot goes this
     /// way too, with no changes, so that the store gets a group's checkpoints in order.
     pub fn take_flush(&mut self, cx: &mut Context<M>) -> Option<(Checkpoint, Option<Changes>)> {
         if let Some(checkpoint) = self.begin_install(cx) {
+            self.flushes.is_overdue = false;
             return Some((checkpoint, None));
         }
-        let mut contents = self.shown.contents.write();
-        let Contents { state, applied, .. } = contents.as_mut()?;
+        let begun = self.flushes.begun.take().map(|it| *it);
+        begun
+            .or_else(|| self.begin_flush())
+            .map(|(checkpoint, changes)| (checkpoint, Some(changes)))
+    }
+
+    /// A batch has ended. No flush of an overdue group is under way, since the last one passed over it.
+    pub(super) fn begin_overdue_flush(&mut self) {
+        if self.flushes.is_overdue {
+            self.flushes.begun = self.begin_flush().map(Box::new);
+        }
+    }
+
+    fn begin_flush(&mut self) -> Option<(Checkpoint, Changes)> {
+        let mut contents = self.shown.contents.try_write();
+        self.flushes.is_overdue = contents.is_none();
+        let Contents { state, applied, .. } = contents.as_deref_mut()?.as_mut()?;
         self.flushes.given_index = applied.position.index;
         let checkpoint = Checkpoint { applied: applied.clone(), generation: self.state.generation };
-        Some((checkpoint, Some(state.begin_flush())))
+        state.end_flush();
+        Some((checkpoint, state.begin_flush(applied.time.0)))
     }
 
     pub fn handle_flushed(&mut self, cx: &mut Context<M>) -> Result<(), KvError> {
         if self.is_installing() {
             return self.end_install(cx);
         }
-        if let Some(contents) = &mut *self.shown.contents.write() {
+        // Otherwise the changes stay in memory until the next flush, which does no harm.
+        if let Some(Some(contents)) = self.shown.contents.try_write().as_deref_mut() {
             contents.state.end_flush();
         }
         self.flushes.synced_index = self.flushes.given_index;

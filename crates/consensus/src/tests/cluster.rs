@@ -15,7 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
 use super::ledger::{Ledger, Witness};
-use crate::applier::{Batch, Progress};
+use crate::applier::{Batch, Outcome, Progress, Runner};
 use crate::group::Shared;
 use crate::job::Job;
 use crate::links::TICK;
@@ -129,6 +129,7 @@ pub struct Process {
     /// Batches that will run in the next turn, and those that have run, with when the node will hear.
     batches: Vec<Batch<Ledger>>,
     applied: Vec<(u64, Result<Vec<Progress>, KvError>)>,
+    cold_batches: Vec<Batch<Ledger>>,
     next_tick_ms: u64,
 }
 
@@ -188,7 +189,7 @@ impl Cluster {
         let node = Node::recover(&config, &disks, boot, shared.clone(), load).unwrap();
         let (inbox, jobs, next_tick_ms) = (Vec::new(), Vec::new(), self.now_ms);
         let reads = Arc::new(Reads::new(NodeId(id)));
-        let (readers, batches, applied) = Default::default();
+        let (readers, batches, applied, cold_batches) = Default::default();
         let server = self.server(id);
         server.process = Some(Process {
             node,
@@ -201,6 +202,7 @@ impl Cluster {
             jobs,
             batches,
             applied,
+            cold_batches,
             next_tick_ms,
         });
         server.is_paused = false;
@@ -281,7 +283,9 @@ impl Server {
     ) -> Result<(), KvError> {
         let Some(process) = &mut self.process else { return Ok(()) };
         process.confirm(id, now_ms, sent);
-        let Process { node, disks, inbox, jobs, batches, applied, next_tick_ms, .. } = process;
+        let Process {
+            node, disks, inbox, jobs, batches, applied, cold_batches, next_tick_ms, ..
+        } = process;
         let wall = Date(EPOCH.0 + (now_ms as i64 + self.wall_error_s * 1000) * 1_000_000);
         let is_stuck = |job: &Job| match job {
             Job::WriteLog(..) | Job::WriteMark(_) => self.is_log_stuck,
@@ -297,6 +301,9 @@ impl Server {
         }
         for (_, progress) in applied.extract_if(.., |(due_ms, _)| *due_ms <= now_ms) {
             node.handle_applied(progress?)?;
+        }
+        for batch in cold_batches.extract_if(.., |_| !self.are_reads_stuck) {
+            node.handle_progress(batch.run()?)?;
         }
         for Parcel { from, content, .. } in inbox.drain(..) {
             let Content::Envelope(envelope) = content else { unreachable!("taken to confirm") };
@@ -314,7 +321,9 @@ impl Server {
         node.turn();
         while let Some(batch) = node.poll_batch() {
             if node.is_small(&batch) {
-                node.handle_applied(batch.run()?)?;
+                let Outcome { progress, cold } = batch.run_resident(Runner::Driver)?;
+                cold_batches.extend(cold);
+                node.handle_applied(progress)?;
                 node.turn();
             } else {
                 batches.push(batch);

@@ -73,15 +73,29 @@ pub fn lines(state: &dyn State) -> Result<Vec<Bytes>, KvError> {
 
 impl Machine for Ledger {
     type Output = usize;
+    type Command = Bytes;
+
+    fn decode(_: GroupId, command: &[u8]) -> Result<Bytes, KvError> {
+        Ok(Bytes::copy_from_slice(command))
+    }
+
+    /// A line that begins with a question mark reads the row that it names.
+    fn rehearse(&self, state: &dyn State, _: Time, command: &Bytes) -> Result<bool, KvError> {
+        if command.starts_with(b"?") {
+            state.get(command)?;
+        }
+        Ok(true)
+    }
 
     fn apply(
         &mut self,
         state: &mut dyn State,
         _: u64,
         now: &mut Time,
-        command: &[u8],
+        command: Bytes,
     ) -> Result<usize, KvError> {
-        let line = (Bytes::copy_from_slice(command), *now);
+        self.rehearse(state, *now, &command)?;
+        let line = (command, *now);
         let mut all = self.witness.0.lock();
         let History { lines: applied, shown } = all.entry(self.group).or_default();
         if applied.len() == self.count {

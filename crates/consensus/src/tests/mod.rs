@@ -3,6 +3,7 @@
 mod catching_up;
 mod clocks;
 mod cluster;
+mod cold_rows;
 mod divergence;
 mod leaders;
 mod ledger;

@@ -3,7 +3,6 @@
 mod compactor;
 mod frozen;
 mod journal;
-mod latency;
 mod manifest;
 mod memtables;
 mod plan;
@@ -25,7 +24,6 @@ use rustix::fs::{Advice, fadvise};
 use crate::{Batch, CorruptionGuard, KvError, Room, Scan, Source, Store, Trouble, Writes};
 use compactor::Compactor;
 use frozen::Frozen;
-use latency::Latency;
 use memtables::Memtables;
 use read_ahead::ReadAhead;
 use recovery::{Opened, Workers, recover};
@@ -40,7 +38,6 @@ pub struct DiskStore {
     tree: Tree,
     database: Database,
     memtables: Memtables,
-    latency: Latency,
     read_ahead: ReadAhead,
     /// The number of the last write.
     ///
@@ -88,7 +85,6 @@ impl DiskStore {
             tree: Tree { keys, ward },
             database,
             memtables: Memtables::default(),
-            latency: Latency::default(),
             read_ahead: ReadAhead::default(),
             serial: serial.into(),
         }
@@ -177,15 +173,15 @@ impl Tree {
 impl Source for DiskStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
         self.read_ahead.keep_off(&self.tree.keys);
-        self.tree.value(self.latency.time(|| self.tree.keys.get(key)))
+        self.tree.value(self.tree.keys.get(key))
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
         self.tree.pairs(self.tree.keys.range(from..to.max(from)))
     }
 
-    fn is_slow(&self) -> bool {
-        self.latency.is_slow()
+    fn may_wait(&self) -> bool {
+        true
     }
 
     fn snapshot_to_scan(&self) -> Option<Arc<dyn Source>> {

@@ -46,6 +46,10 @@ fn existing(state: &dyn State, id: DirId) -> Result<Dir, KvError> {
     get(state, id)?.ok_or_else(|| KvError(format!("directory {id} is in use, but does not exist")))
 }
 
+pub fn rehearse(state: &dyn State, id: DirId) -> Result<(), KvError> {
+    DIRS.rehearse(state, &id)
+}
+
 pub fn access(state: &dyn State, id: DirId) -> Result<Option<Access>, KvError> {
     Ok(get(state, id)?.map(|dir| dir.access))
 }

@@ -28,6 +28,7 @@ mod frozen;
 mod outbox;
 mod queue;
 mod reach;
+mod rehearsal;
 mod txn;
 mod vacated;
 

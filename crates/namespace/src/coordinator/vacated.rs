@@ -28,6 +28,10 @@ pub fn contains(state: &dyn State, parent: DirId, name: &Name) -> Result<bool, K
     Ok(VACATED.get(state, &key(parent, name))?.is_some())
 }
 
+pub fn rehearse(state: &dyn State, dir: DirId) -> Result<(), KvError> {
+    VACATED_BY.rehearse(state, &dir)
+}
+
 /// Notes the name that a directory leaves, if `effects` move one.
 pub fn note_move(state: &mut dyn State, effects: &[Effect]) -> Result<(), KvError> {
     for pair in effects.windows(2) {

@@ -51,6 +51,10 @@ pub fn get(state: &dyn State, dir: DirId) -> Result<Option<Live>, KvError> {
     Ok(DIRS.get(state, &dir)?.or_else(root))
 }
 
+pub fn rehearse(state: &dyn State, dir: DirId) -> Result<(), KvError> {
+    DIRS.rehearse(state, &dir)
+}
+
 /// A directory as it is, or as it last was if it has been removed since `time`.
 pub fn last_unless_removed_by(
     state: &dyn State,

@@ -3,6 +3,9 @@
 //! They are kept apart from the live ones, so a day of churn does not slow a read of the present.
 //! An entry's versions are stored by name, which makes a lookup at any time one seek. An index by
 //! time serves listings: `listing` says how.
+//!
+//! No version is written before it has ended. So a read at a time that is later than the last flush, as one at a tide
+//! mark is, finds all the versions that it needs in memory.
 
 use std::time::Duration;
 
@@ -50,6 +53,10 @@ type Ended = (Time, DirId, Option<Name>);
 
 /// When the last version that was pruned had ended. Earlier times can no longer be read.
 const PRUNED: Cell<Time> = Table::new(b'X');
+
+/// How many versions a leader has one command prune. Each may need a few reads of the disk, for which the shard's later
+/// entries wait, and its readers with them: some 8 ms at 100 µs a read.
+const VERSIONS_PER_PRUNE: usize = 32;
 
 /// A version of an entry that has ended.
 #[derive(Serialize, Deserialize)]
@@ -236,8 +243,9 @@ pub fn entry_at(
     name: &Name,
     time: Time,
 ) -> Result<Option<Found>, KvError> {
-    let first = versions(state, dir, Some(name), Some((name.clone(), time))).next().transpose()?;
-    Ok(first.map(|(.., past)| past.found).filter(|found| found.since <= time))
+    let (prefix, from) = ((dir, InnerName(name.clone())), Time(time.0.saturating_add(1)));
+    let first = PAST_ENTRIES.scan_since(state, &prefix, &from, time).next().transpose()?;
+    Ok(first.map(|(_, past)| past.found).filter(|found| found.since <= time))
 }
 
 /// The versions in `dir`, of `only` one name or of all, by name and then by when they ended.
@@ -277,7 +285,7 @@ pub fn entries_at(
     let mut entries = Vec::new();
     while let Some(&longest) = LIFETIMES.get(usize::from(cursor.class)) {
         let from = cursor.from.take().unwrap_or((time.next(), None));
-        for row in BY_TIME.scan(state, &(dir, cursor.class), &from) {
+        for row in BY_TIME.scan_since(state, &(dir, cursor.class), &from, time) {
             let ((_, until, name), listed) = row?;
             if until.since(time) > longest {
                 break;
@@ -324,7 +332,7 @@ fn version_at<T: Serialize + DeserializeOwned>(
     if last.time <= time {
         return Ok(Some(last));
     }
-    let first = ended.scan(state, &dir, &time.next()).next().transpose()?;
+    let first = ended.scan_since(state, &dir, &time.next(), time).next().transpose()?;
     Ok(first.map(|(_, version)| version).filter(|version| version.time <= time))
 }
 
@@ -445,6 +453,35 @@ pub fn begins(state: &dyn State) -> Result<Time, KvError> {
 
 pub fn any_ended_by(state: &dyn State, time: Time) -> Result<bool, KvError> {
     Ok(ended_by(state, time)?.next().transpose()?.is_some())
+}
+
+/// A time no later than `time` by which few versions have ended.
+pub fn end_of_batch(state: &dyn State, time: Time) -> Result<Time, KvError> {
+    let batch = ended_by(state, time)?.take(VERSIONS_PER_PRUNE).collect::<Result<Vec<_>, _>>()?;
+    Ok(batch.get(VERSIONS_PER_PRUNE - 1).map_or(time, |last| last.0))
+}
+
+/// Reads what [`prune`] will, and returns the records that it may let go of.
+pub fn rehearse_pruning(state: &dyn State, time: Time) -> Result<Vec<FileId>, KvError> {
+    let mut owned = Vec::new();
+    for ended in ended_by(state, time)? {
+        let (until, dir, name) = ended?;
+        REMOVED_DIRS.rehearse(state, &dir)?;
+        let Some(name) = name else { continue };
+        let past = get(state, &Removed { dir, name, until })?;
+        if let Some(Past {
+            found: Found { entry: Entry::File(file), .. },
+            ending: Ending::Removed,
+            ..
+        }) = past
+        {
+            super::dirs::rehearse(state, dir)?;
+            usage::rehearse_account(state, dir)?;
+            usage::rehearse_owner(state, file.access.uid, Some(dir))?;
+            owned.extend(file.records());
+        }
+    }
+    Ok(owned)
 }
 
 /// Drops a batch of the versions that ended by `time`, and returns what they owned. If

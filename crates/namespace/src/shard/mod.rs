@@ -8,7 +8,7 @@
 //! `position` says where a directory was, and `uptime` how old the history is. `reconcile` gets
 //! back the records that were lost in a restore, and finds the files that it left with two names.
 //! `sharing` keeps the appends by those names apart. `unfinished` has the bytes that could not be saved.
-//! `usage` adds all that up, for quotas.
+//! `usage` adds all that up, for quotas. `rehearsal` finds out what a command will read.
 
 mod breaks;
 pub mod changes;
@@ -30,6 +30,7 @@ mod queries;
 mod read;
 mod receipts;
 mod reconcile;
+mod rehearsal;
 mod sharing;
 pub mod snapshots;
 mod successors;
@@ -385,6 +386,11 @@ impl Shard {
             || self.files.any_deferred(state)?
             || self.files.any_stale_owner(state)?
             || self.files.any_stale_fence(state, now)?)
+    }
+
+    /// How far one [`Command::Prune`] should go on the way to `until`.
+    pub fn next_prune(&self, state: &dyn State, until: Time) -> Result<Time, KvError> {
+        history::end_of_batch(state, until)
     }
 
     /// Fills `page` with rows, as a replica in `region` sees them.

@@ -1,8 +1,8 @@
 //! Two shards and a coordinator. Each machine is loaded afresh from its keys for every command and read,
 //! so whatever passes here also passes across a restart or a snapshot at any point.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_kv::{KvError, MemoryState, Scan, State, ValueRef, Write};
@@ -38,13 +38,31 @@ pub struct Replica {
 pub struct CountingState {
     rows: MemoryState,
     read: Cell<usize>,
+    /// The keys that have been read, or scanned from, and those that have been written.
+    touched: RefCell<BTreeSet<Vec<u8>>>,
+    /// Whether a read must be of one of those, since a rehearsal has promised so.
+    is_rehearsed: bool,
     /// Whether it gives copies to read, as a store with tombstones does. Their rows are not counted.
     pub detaches: bool,
 }
 
+impl CountingState {
+    fn note_read(&self, key: &[u8]) {
+        self.read.update(|read| read + 1);
+        let is_new = self.touched.borrow_mut().insert(key.to_vec());
+        assert!(!(is_new && self.is_rehearsed), "no rehearsal has read {}", key.escape_ascii());
+    }
+
+    fn rehearse(&mut self, rehearse: impl FnOnce(&dyn State) -> Result<bool, KvError>) {
+        self.touched.take();
+        self.is_rehearsed = rehearse(self).unwrap();
+        self.read.take();
+    }
+}
+
 impl State for CountingState {
     fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'_>>, KvError> {
-        self.read.update(|read| read + 1);
+        self.note_read(key);
         self.rows.get(key)
     }
 
@@ -53,11 +71,12 @@ impl State for CountingState {
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
-        self.read.update(|read| read + 1);
+        self.note_read(from);
         Box::new(self.rows.scan(from, to).inspect(|_| self.read.update(|read| read + 1)))
     }
 
     fn write(&mut self, key: &[u8], write: Write) {
+        self.touched.get_mut().insert(key.to_vec());
         self.rows.write(key, write);
     }
 
@@ -133,8 +152,9 @@ impl World {
         let mut shard = self.shard(id);
         let Replica { state, now } = &mut self.shards[id];
         *now = now.next();
-        state.read.take();
+        state.rehearse(|state| shard.rehearse(state, *now, &command));
         let output = shard.apply(state, now, DateOffset::default(), command).unwrap();
+        state.is_rehearsed = false;
         self.count_rows(id);
         output
     }
@@ -155,7 +175,10 @@ impl World {
         self.entries += 1;
         let Replica { state, now } = &mut self.coordinator;
         *now = now.next();
-        coordinator.apply(state, self.entries, now, DateOffset::default(), command).unwrap()
+        state.rehearse(|state| coordinator.rehearse(state, *now, &command));
+        let output = coordinator.apply(state, self.entries, now, DateOffset::default(), command);
+        state.is_rehearsed = false;
+        output.unwrap()
     }
 
     pub fn request(&mut self, op: Op) -> Mutate {

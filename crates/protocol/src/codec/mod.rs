@@ -154,6 +154,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
         .map_err(|problem| DecodeError { expected: std::any::type_name::<T>(), problem })
 }
 
+/// Decodes a value that borrows from `bytes`, takes up all of them, and has no added fields.
+pub fn decode_borrowed<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes).ok().filter(|(_, rest)| rest.is_empty()).map(|it| it.0)
+}
+
 fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
     match first_pass(|| postcard::take_from_bytes(bytes)).0? {
         (value, []) => Ok(value),

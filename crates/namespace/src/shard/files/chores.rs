@@ -301,6 +301,16 @@ impl Files {
         Ok(())
     }
 
+    /// Reads what dropping `chores` will.
+    pub(in crate::shard) fn rehearse_finishing(
+        &self,
+        state: &dyn State,
+        region: RegionId,
+        chores: &[(u64, FileId)],
+    ) -> Result<(), KvError> {
+        chores.iter().try_for_each(|it| self.counted_chore(state, region, it.0).map(drop))
+    }
+
     /// Returns the chore's kind, if there was such a chore.
     pub(super) fn drop_chore(
         &mut self,

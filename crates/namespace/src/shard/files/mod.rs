@@ -478,6 +478,24 @@ impl Files {
         Ok(fenced)
     }
 
+    /// Reads what the purges of those of `files` will whose home this is.
+    pub(super) fn rehearse_purges(
+        &self,
+        state: &dyn State,
+        files: &[FileId],
+    ) -> Result<(), KvError> {
+        for &file in files.iter().filter(|file| file.home() == self.shard) {
+            _ = (owners::has_had_two(state, file)?, self.is_kept(state, file)?);
+            SPARED.rehearse(state, &file)?;
+            survivors::rehearse(state, file)?;
+            let Some(record) = RECORDS.get(state, &file)? else { continue };
+            for region in self.all_regions() {
+                self.rehearse_finishing(state, region, &[(record.chore, file)])?;
+            }
+        }
+        Ok(())
+    }
+
     /// Purges the record or the tail that has this id.
     fn purge(&mut self, state: &mut dyn State, now: Time, file: FileId) -> Result<(), KvError> {
         if self.spans_purged >= SPANS_PER_COMMAND

@@ -44,6 +44,11 @@ impl Files {
     }
 }
 
+/// Reads what [`forget`] will.
+pub fn rehearse(state: &dyn State, record: FileId) -> Result<(), KvError> {
+    SURVIVED.scan(state, &(ONE_RUN, record), &()).try_for_each(|row| row.map(drop))
+}
+
 /// Comes when `record` is purged.
 pub fn forget(state: &mut dyn State, record: FileId) -> Result<(), KvError> {
     for ((.., file), _) in

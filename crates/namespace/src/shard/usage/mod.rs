@@ -175,6 +175,22 @@ pub(super) fn count(
     by_owner.into_iter().try_for_each(|(uid, change)| add_to_owner(state, uid, change))
 }
 
+/// Reads what [`count`] does for `dir`, but for the sums of owners.
+pub(super) fn rehearse_account(state: &dyn State, dir: DirId) -> Result<(), KvError> {
+    is_counted(state)?;
+    account(state, dir)?.quotas.iter().try_for_each(|&it| TOTALS.rehearse(state, &(ONE_RUN, it)))
+}
+
+/// Reads the sum of an owner, and the count of that owner's versions in a directory.
+pub(super) fn rehearse_owner(
+    state: &dyn State,
+    uid: u32,
+    history_in: Option<DirId>,
+) -> Result<(), KvError> {
+    OWNERS.rehearse(state, &uid)?;
+    history_in.map_or(Ok(()), |dir| purging::HISTORIES.rehearse(state, &(uid, dir)))
+}
+
 fn store(state: &mut dyn State, dir: DirId, account: &Account) -> Result<(), KvError> {
     let is_needed = account.usage != Usage::default() || account.is_unspread;
     match is_needed || dirs::get(state, dir)?.is_some() {

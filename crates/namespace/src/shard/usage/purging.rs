@@ -17,7 +17,7 @@ use crate::shard::{Shard, unfinished};
 use crate::table::Table;
 
 /// The directories in which each uid has history.
-const HISTORIES: Table<(u32, DirId), HistoryCount> = Table::new(b'*');
+pub(super) const HISTORIES: Table<(u32, DirId), HistoryCount> = Table::new(b'*');
 
 /// The most versions that are read or purged at once.
 pub const PURGE_BATCH: usize = crate::shard::HeldVersion::BATCH;
