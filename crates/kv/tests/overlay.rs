@@ -63,7 +63,7 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
     let store = open(&directory);
     store.write(NEIGHBOURS.map(|key| (key.into(), Some("foreign".into()))).into(), false).unwrap();
     let (mut state, mut model) = (overlay(store.clone()), MemoryState::default());
-    let (mut flushes, mut changes, mut frozen, mut detached) = (0, None, Vec::new(), Vec::new());
+    let (mut flushes, mut changes, mut frozen, mut detached) = (0u64, None, Vec::new(), Vec::new());
     let mut written = BTreeMap::new();
     for step in steps.into_iter().chain(vec![Step::Flush; 7]) {
         match step {

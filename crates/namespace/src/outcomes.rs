@@ -56,12 +56,14 @@ pub struct ReplyCache {
 #[derive(Debug)]
 struct Outline {
     slots: usize,
+    oldest: Option<RequestId>,
     newest: Option<RequestId>,
 }
 
 impl Outline {
     fn of(page: &Page) -> Outline {
-        Outline { slots: page.slots().count(), newest: page.slots().max().map(id_in) }
+        let (oldest, newest) = (page.slots().min().map(id_in), page.slots().max().map(id_in));
+        Outline { slots: page.slots().count(), oldest, newest }
     }
 
     fn is_before(&self, id: &RequestId) -> bool {
@@ -115,6 +117,7 @@ impl ReplyCache {
         let slots = match bound {
             LAST_BOUND => {
                 self.outline.slots += 1;
+                self.outline.oldest = self.outline.oldest.or(Some(*id)).min(Some(*id));
                 self.outline.newest = self.outline.newest.max(Some(*id));
                 self.outline.slots
             }
@@ -122,7 +125,9 @@ impl ReplyCache {
         };
         if slots >= FULL_SLOTS {
             let (new_bound, lowest) = page.split();
-            self.outline.slots -= if bound == LAST_BOUND { SPLIT_SLOTS } else { 0 };
+            if bound == LAST_BOUND {
+                self.outline = Outline::of(page);
+            }
             PAGES.put(state, &new_bound, &lowest);
             if self.bounds.contains(&bound) {
                 self.bounds.insert(new_bound);
@@ -162,7 +167,7 @@ impl ReplyCache {
 
     /// The bound of the page that `id` belongs to.
     fn bound_of(&self, state: &dyn State, id: &RequestId) -> Result<RequestId, KvError> {
-        if self.outline.is_before(id) {
+        if self.outline.oldest.is_some_and(|oldest| oldest <= *id) {
             return Ok(LAST_BOUND);
         }
         if self.bounds.first() < Some(id) {

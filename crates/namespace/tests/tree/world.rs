@@ -71,6 +71,8 @@ impl State for CountingState {
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        // Only an assertion of debug builds scans for a directory.
+        self.touched.borrow_mut().extend(from.starts_with(b"d").then(|| from.to_vec()));
         self.note_read(from);
         Box::new(self.rows.scan(from, to).inspect(|_| self.read.update(|read| read + 1)))
     }
