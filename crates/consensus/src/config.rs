@@ -35,7 +35,7 @@ pub struct EpochConfig {
     pub endings: Vec<Ending>,
     /// The members that this one began with, unless it is the first.
     pub members: BTreeMap<GroupId, Placement>,
-    /// Whether flushes wait for [`Host::allow_flushes`](crate::Host::allow_flushes), so that the logs can be cut.
+    /// Whether flushes wait for [`Host::raise_tide_mark`](crate::Host::raise_tide_mark), so that the logs can be cut.
     pub holds_flushes: bool,
     /// Whether it starts as after [`Host::fence`](crate::Host::fence).
     pub is_fenced: bool,

@@ -30,6 +30,10 @@ pub struct Group<M> {
     pub contents: RwLock<Option<Contents<M>>>,
     /// The time through which the contents are sealed. It falls only when they are replaced.
     pub sealed_ns: AtomicU64,
+    /// The log time that a power cut here would not take back (see `replica/lasting.rs`). It falls only then too.
+    pub lasting_ns: AtomicU64,
+    /// The same as the [`Shared`] one.
+    tide_mark_ns: Arc<AtomicU64>,
     /// Follows the time of the last command, and is nothing while the replica is blank.
     pub time: watch::Sender<Option<Time>>,
     /// What confirming a read needs to know of the replica.
@@ -45,7 +49,7 @@ pub struct Group<M> {
 }
 
 impl<M> Group<M> {
-    /// The time that `read` is given is that of the last command, or of a later seal.
+    /// The time that `read` is given is the [log time](Group::log_time).
     pub fn read<R>(&self, read: impl FnOnce(&M, &Overlay, Time) -> R) -> Result<R, RpcError> {
         self.show(&self.contents.read(), read)
     }
@@ -64,7 +68,14 @@ impl<M> Group<M> {
         read: impl FnOnce(&M, &Overlay, Time) -> R,
     ) -> Result<R, RpcError> {
         let Contents { machine, state, applied } = contents.as_ref().ok_or(RpcError::NotHere)?;
-        Ok(read(machine, state, Time(self.sealed_ns.load(Ordering::Acquire)).max(applied.time)))
+        Ok(read(machine, state, self.log_time(applied.time)))
+    }
+
+    /// The time of the last command or of a later seal, but none that a power cut of the whole region could take back.
+    pub fn log_time(&self, last_command: Time) -> Time {
+        let [sealed, lasting, mark] = [&self.sealed_ns, &self.lasting_ns, &*self.tide_mark_ns]
+            .map(|time| Time(time.load(Ordering::Acquire)));
+        last_command.max(sealed).min(lasting.max(mark))
     }
 
     /// Raises the time that is shown. Usually nobody waits for it, and then the wake-up is skipped.
@@ -94,8 +105,9 @@ pub struct Shared<M> {
     /// Whether a job has waited for the disk for many seconds, as of the last tick.
     pub is_disk_hung: AtomicBool,
     pub marks: watch::Sender<Marks>,
-    /// The log time up to which states may be stored (see `node/held_flush.rs`).
-    pub flush_limit_ns: AtomicU64,
+    /// The log time up to which states may be stored (see `node/held_flush.rs`), and shown before their logs are synced.
+    /// In the primary region there is no limit.
+    pub tide_mark_ns: Arc<AtomicU64>,
 }
 
 impl<M> Shared<M> {
@@ -116,7 +128,7 @@ impl<M> Shared<M> {
             knows_of_divergence,
             is_disk_hung: false.into(),
             marks,
-            flush_limit_ns: AtomicU64::new(u64::MAX),
+            tide_mark_ns: Arc::new(u64::MAX.into()),
         }
     }
 
@@ -145,11 +157,22 @@ impl<M> Shared<M> {
     /// The group's place, which is blank if it is new. A place is never taken away again.
     pub fn add_group(&self, group: GroupId) -> Arc<Group<M>> {
         let blank = || {
-            let (contents, sealed_ns, time, is_read, is_withheld) = Default::default();
+            let (contents, sealed_ns, lasting_ns, time, is_read, is_withheld) = Default::default();
             let mut standing = Mutex::<ReadState>::default();
             standing.get_mut().presence = self.bulletin.presence.clone();
             let bulletin = self.bulletin.clone();
-            Arc::new(Group { contents, sealed_ns, time, standing, bulletin, is_read, is_withheld })
+            let tide_mark_ns = self.tide_mark_ns.clone();
+            Arc::new(Group {
+                contents,
+                sealed_ns,
+                lasting_ns,
+                tide_mark_ns,
+                time,
+                standing,
+                bulletin,
+                is_read,
+                is_withheld,
+            })
         };
         self.groups[group.number() as usize].get_or_init(blank).clone()
     }

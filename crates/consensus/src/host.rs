@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -215,7 +215,7 @@ impl<M: Machine> Host<M> {
         let (mut applied, mut sealed) = (shown.time.subscribe(), self.0.shared.sealed.subscribe());
         loop {
             let last_command = applied.borrow_and_update().ok_or(RpcError::NotHere)?;
-            let now = last_command.max(Time(shown.sealed_ns.load(Acquire)));
+            let now = shown.log_time(last_command);
             if now > time {
                 return Ok(now);
             }
@@ -227,8 +227,8 @@ impl<M: Machine> Host<M> {
         }
     }
 
-    /// The latest time whose state is final in this node's replica, or zero if there is none to read. It may
-    /// trail [`Host::read`] by a moment.
+    /// The latest time whose state is final in this node's replica, also after a power cut, or zero if there is none to
+    /// read. It may trail [`Host::read`] by a write of the log.
     pub fn safe_time(&self, group: GroupId) -> Time {
         self.0.shared.safe_time(group)
     }
@@ -312,9 +312,14 @@ impl<M: Machine> Host<M> {
         committed.await.map_err(|_| RpcError::Unreachable)
     }
 
-    /// Says that no change of epoch will cut the logs before `time`.
-    pub fn allow_flushes(&self, time: Time) {
-        self.0.shared.flush_limit_ns.fetch_max(time.0, Relaxed);
+    /// Says that most of this region has synced its logs up to `time`, so that no change of epoch will cut them earlier.
+    pub fn raise_tide_mark(&self, time: Time) {
+        // Looking first keeps the cache line shared among readers.
+        let Shared { tide_mark_ns, sealed, .. } = &*self.0.shared;
+        if tide_mark_ns.load(Relaxed) < time.0 {
+            tide_mark_ns.fetch_max(time.0, Release);
+            sealed.send_replace(());
+        }
     }
 
     /// Has the node refuse proposals for this long from now.

@@ -43,9 +43,20 @@ impl HeldFlush {
         self.held.iter_mut().for_each(|(time, _)| *time = Time::ZERO);
     }
 
-    pub fn poll<M>(&mut self, cx: &Context<M>) -> Option<Flush> {
-        let limit = Time(cx.shared.flush_limit_ns.load(Relaxed));
+    /// `lasting_index` is that of each [replica](crate::replica::Replica::lasting_index). Nothing hurries a flush past it.
+    pub fn poll<M>(
+        &mut self,
+        cx: &Context<M>,
+        lasting_index: impl Fn(GroupId) -> u64,
+    ) -> Option<Flush> {
+        let limit = Time(cx.shared.tide_mark_ns.load(Relaxed));
         let is_full = cx.dirty_bytes >= MAX_DIRTY_BYTES;
-        Some(self.held.take_if(|(time, _)| *time <= limit || is_full)?.1)
+        let is_logged = |(group, checkpoint, changes): &(_, Checkpoint, Option<_>)| {
+            changes.is_none() || checkpoint.applied.position.index <= lasting_index(*group)
+        };
+        let is_due = |(time, flush): &mut (Time, Flush)| {
+            (*time <= limit || is_full) && flush.iter().all(is_logged)
+        };
+        Some(self.held.take_if(is_due)?.1)
     }
 }

@@ -48,7 +48,7 @@ impl<M: Machine> Node<M> {
         let clock = config.epoch.endings.iter().map(|it| it.clock.next()).fold(clock, Ord::max);
         shared.clock.observe(clock);
         if config.epoch.holds_flushes {
-            shared.flush_limit_ns.store(0, Relaxed);
+            shared.tide_mark_ns.store(0, Relaxed);
         }
         let (mark, found_mark) = (WalWriteId { boot, writes: 0 }, disks.high_water.get());
         let lineage = lineage.unwrap_or(boot);

@@ -37,10 +37,11 @@ impl Revocable {
 
 impl<M: Machine> Replica<M> {
     pub fn extent(&self, cx: &Context<M>, cut_at: Time) -> Option<LogExtent> {
-        let sealed = Time(self.shown.sealed_ns.load(std::sync::atomic::Ordering::Acquire));
+        let reach = Time(self.shown.lasting_ns.load(std::sync::atomic::Ordering::Acquire));
         let Revocable { commands, stored: (stored, stored_time) } = &self.revocable;
         let first_lost = commands.iter().find(|&&(_, time)| time > cut_at);
-        let index = first_lost.map_or(self.applied_index(), |&(index, _)| index - 1);
+        let index =
+            first_lost.map_or(u64::MAX, |&(index, _)| index - 1).min(self.lasting.reached.index);
         let kept = match index > stored.index {
             true => (self.tail().term_at(index)?, index),
             false => (stored.term, stored.index),
@@ -49,7 +50,7 @@ impl<M: Machine> Replica<M> {
             term: self.raft.term,
             last: (self.tail().last().term, self.tail().last().index),
             is_sure: !self.is_unsure() && self.members().voters == self.wanted(cx).voters,
-            reach: self.state.applied.time.max(sealed),
+            reach: reach.max(self.lasting.reached.time),
             kept,
             overshoots: *stored_time > cut_at,
         })

@@ -104,7 +104,7 @@ impl<M: Machine> Replica<M> {
     }
 
     /// A voter's commit index only rides along with other changes. A learner's is written for its
-    /// own sake, since a learner applies only what it would apply again after a power cut.
+    /// own sake, since only what it would apply again after a power cut counts (see `lasting`).
     pub fn needs_write(&self) -> bool {
         let Durability { given, given_commit, is_record_stale, .. } = self.durability;
         is_record_stale

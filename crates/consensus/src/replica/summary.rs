@@ -3,6 +3,7 @@
 use tidewater_protocol::Time;
 
 use super::Replica;
+use super::lasting::Reached;
 use crate::Machine;
 use crate::message::Position;
 
@@ -13,9 +14,8 @@ pub struct Summary {
     pub counted_term: Option<u64>,
     pub committed: Position,
     pub applied_index: u64,
-    pub applied_time: Time,
-    /// What [`Machine::safe_time_limit`] says of the applied state, or zero if readers are not shown that.
-    pub safe_time_limit: Time,
+    /// The latest state that counts. Its limit of safe time is zero if readers are not shown it.
+    pub lasting: Reached,
     pub is_voter: bool,
     /// Present if it leads, and has applied an entry of its own term.
     pub lead: Option<Lead>,
@@ -37,8 +37,10 @@ impl<M: Machine> Replica<M> {
             counted_term: self.counted_proof().map(|_| self.raft.term),
             committed: Position { term: self.tail().term_at(index).unwrap_or_default(), index },
             applied_index: applied.position.index,
-            applied_time: applied.time,
-            safe_time_limit: if self.is_withheld() { Time::ZERO } else { self.safe_time_limit },
+            lasting: match self.is_withheld() {
+                true => Reached { safe_time_limit: Time::ZERO, ..self.lasting.reached },
+                false => self.lasting.reached,
+            },
             is_voter: self.is_voter(),
             lead: self.is_established().then(lead),
         }

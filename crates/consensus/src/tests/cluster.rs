@@ -23,7 +23,7 @@ use crate::memory::MemoryDisks;
 use crate::message::{Envelope, Message};
 use crate::node::{CHECK_PERIOD, Node};
 use crate::reads::{Ask, RETRY_PERIOD, ReadIndexResponse, Reads, RoundId};
-use crate::{Config, Disks, Limits, Placement};
+use crate::{Config, Disks, EpochConfig, Limits, Placement};
 
 /// The true wall time when a test starts.
 pub const EPOCH: Date = Date(1_800_000_000_000_000_000);
@@ -99,6 +99,8 @@ pub struct Server {
     /// As when others have lost their route to it. Its own calls are still answered.
     pub gets_no_envelopes: bool,
     pub wall_error_s: i64,
+    /// Whether it is outside the primary region, where its tide mark is zero at each start.
+    pub has_tide_mark: bool,
     /// Added to each envelope to or from it, and to each job.
     pub distance_ms: u64,
     pub disk_delay_ms: u64,
@@ -181,7 +183,10 @@ impl Cluster {
             founding,
             may_found: self.may_found,
             has_witnesses: false,
-            epoch: Default::default(),
+            epoch: EpochConfig {
+                holds_flushes: self.server(id).has_tide_mark,
+                ..Default::default()
+            },
             limits: self.limits,
         };
         let (disks, shared) = (self.server(id).disks.open(), Arc::new(Shared::new()));

@@ -5,6 +5,7 @@ mod clocks;
 mod cluster;
 mod cold_rows;
 mod divergence;
+mod lasting;
 mod leaders;
 mod ledger;
 mod marks;

@@ -44,6 +44,7 @@ mod rounds;
 mod seeds;
 mod slow_ways;
 mod spreading;
+mod stalled_learners;
 mod starting;
 mod status;
 mod subtrees;

@@ -29,7 +29,10 @@ pub fn scope(user: &User, when: When, dir: DirId) -> Scope {
     Scope { user: user.clone(), when, dir: Resolved::handle(dir) }
 }
 
-async fn stat(caller: &mut PortCaller, entry: &str) -> Result<Result<Found, FsError>, RpcError> {
+pub async fn stat(
+    caller: &mut PortCaller,
+    entry: &str,
+) -> Result<Result<Found, FsError>, RpcError> {
     let lookup = Lookup {
         scope: scope(&User::ROOT, LATEST, DirId::ROOT),
         name: name(entry),

@@ -20,7 +20,8 @@
 mod motions;
 
 use std::mem::take;
-use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use tidewater_protocol::{GroupId, NodeId, Time};
 
@@ -49,10 +50,9 @@ pub struct Seals {
 struct Row {
     group: GroupId,
     summary: Summary,
-    /// The latest seal that was heard. A learner writes it to its log first, since it shows only what it
-    /// would show again after a power cut.
+    /// The latest seal that was heard. It is shown once its index is applied.
     heard: Seal,
-    /// The latest that is written, or need not be. It is shown once its index is applied.
+    /// The latest that counts toward the safe time: a learner's must be in its log (see `replica/lasting.rs`).
     sure: Seal,
 }
 
@@ -108,20 +108,34 @@ impl Seals {
 
     /// Shows readers the latest seal if all entries before it are applied, and the safe time.
     fn show<M>(&mut self, shared: &Shared<M>, group: GroupId) {
-        let &mut Row { summary, sure, .. } = self.row(group).expect("it has been noted");
-        let shown = shared.group(group).expect("it has a replica");
-        let is_applied = sure.index <= summary.applied_index && summary.applied_index > 0;
-        let sealed = if is_applied { sure.time } else { Time::ZERO };
-        let before = Time(shown.sealed_ns.fetch_max(sealed.0, Release));
-        let log_time = summary.applied_time.max(sealed).max(before);
-        self.has_shown_seal |= sealed > before;
+        let &mut Row { summary, heard, sure, .. } = self.row(group).expect("it has been noted");
+        let (shown, lasting) = (shared.group(group).expect("it has a replica"), summary.lasting);
+        let time_by = |seal: Seal, index| {
+            if seal.index <= index && index > 0 { seal.time } else { Time::ZERO }
+        };
+        let sealed =
+            time_by(heard, summary.applied_index).max(time_by(sure, summary.applied_index));
+        let log_time = lasting.time.max(time_by(sure, lasting.index));
+        let (is_sealed_anew, before) =
+            (raise(&shown.sealed_ns, sealed) < sealed, raise(&shown.lasting_ns, log_time));
+        // A voter's readers go by no lasting time.
+        self.has_shown_seal |= is_sealed_anew || (before < log_time && !summary.is_voter);
         self.has_shown_safe_time |=
-            shared.set_safe_time(group, log_time.min(summary.safe_time_limit));
+            shared.set_safe_time(group, log_time.max(before).min(lasting.safe_time_limit));
     }
 
     fn row(&mut self, group: GroupId) -> Option<&mut Row> {
         self.rows.get_mut(group.number() as usize)?.as_mut()
     }
+}
+
+/// Returns what it was. Only the driver writes it, and readers keep their copy of its cache line unless it changes.
+fn raise(shown: &AtomicU64, time: Time) -> Time {
+    let before = Time(shown.load(Relaxed));
+    if time > before {
+        shown.store(time.0, Release);
+    }
+    before
 }
 
 impl<M: Machine> Node<M> {
@@ -205,7 +219,10 @@ impl<M: Machine> Node<M> {
                 row.heard = seal;
                 match row.summary.is_voter {
                     true => self.seals.trust(&self.cx.shared, group, seal),
-                    false => self.seals.has_unwritten = true,
+                    false => {
+                        self.seals.has_unwritten = true;
+                        self.seals.show(&self.cx.shared, group);
+                    }
                 }
             }
         }
