@@ -14,13 +14,13 @@ use tidewater_protocol::transition::LogExtent;
 use tidewater_protocol::{GroupId, NodeId, Role, RpcError, Time};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::addresses::Addresses;
 use crate::driver::Driver;
 use crate::group::{Group, Shared};
 use crate::message::Envelope;
-use crate::node::{Node, Request};
+use crate::node::{CEILING_AHEAD, Node, Request};
 use crate::reads::{Ask, ReadIndexResponse, Reads, confirm_reads};
 use crate::replica::Proposal;
 use crate::{Clock, Config, Disks, Machine, Placement, Seats, Status};
@@ -82,7 +82,12 @@ impl<M: Machine> Host<M> {
             let node = Node::recover(&config, &used, boot, shown, Box::new(load))?;
             used.log.reserve_room().map(|()| node)
         };
+        let began = Instant::now();
         let node = env.blocking(recover).await?;
+        // Its clock may have begun that far ahead of where the last process left it.
+        if node.is_voter() && shared.clock.now() > Time::ZERO {
+            sleep_until(began + CEILING_AHEAD).await;
+        }
 
         let (requests, queued_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (patient, queued_patient) = mpsc::channel(MAX_QUEUED_REQUESTS);

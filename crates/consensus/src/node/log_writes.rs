@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 
 use tidewater_protocol::node::Trust;
-use tidewater_protocol::{GroupId, NodeId};
+use tidewater_protocol::{GroupId, NodeId, Time};
 
 use crate::LogWrite;
 use crate::job::{Job, MarkWrite};
@@ -25,6 +25,8 @@ pub struct Awaited {
     pub messages: Vec<(NodeId, GroupId, Message)>,
     pub seals: Vec<(GroupId, Seal)>,
     pub serial: u64,
+    /// The time that it stores, or zero if no high-water mark follows it.
+    pub ceiling: Time,
     /// The setting that it stores, if that has changed.
     pub trust: Option<Trust>,
 }

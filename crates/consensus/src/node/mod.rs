@@ -33,6 +33,7 @@ use crate::{Machine, Placement, Status};
 use feeding::Feeding;
 use resting::Resting;
 use schedule::Schedule;
+pub use seals::CEILING_AHEAD;
 use seals::Seals;
 use serials::Serials;
 pub use serials::{Serial, StoredSerials};
@@ -255,9 +256,15 @@ impl<M: Machine> Node<M> {
         self.has_ticked = true;
     }
 
+    /// Whether it votes in any group.
+    pub fn is_voter(&self) -> bool {
+        let mut members = self.replicas.values().filter_map(|replica| replica.held_members());
+        members.any(|it| it.voters.contains(&self.cx.me))
+    }
+
     /// Whether another turn would get further without any event.
     pub fn has_work(&self) -> bool {
-        !self.active.is_empty()
+        !self.active.is_empty() || self.seals.has_messages()
     }
 
     /// Acts on all that has been handled since the last turn.

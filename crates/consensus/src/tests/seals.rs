@@ -55,6 +55,29 @@ fn a_seal_binds_a_leader_that_never_heard_of_it_after_a_restart() {
 }
 
 #[test]
+fn a_seal_soon_after_a_write_needs_no_sync_and_outlasts_a_power_cut() {
+    let mut cluster = Cluster::of(3);
+    let ([leader], written) = (cluster.cast(), cluster.write("line"));
+    cluster.run(20);
+    cluster.ids().into_iter().for_each(|id| cluster.server(id).is_log_stuck = true);
+    let mut sealed = Vec::new();
+    for _ in 0..20 {
+        cluster.ask(leader, Request::Seal(sealed.last().unwrap_or(&written).next()));
+        cluster.run(10);
+        sealed.extend(cluster.shown_time(leader, FIRST));
+    }
+    sealed.dedup();
+    assert!((5..10).contains(&sealed.len()), "{} seals", sealed.len());
+    for id in cluster.ids() {
+        cluster.cut_power(id);
+        cluster.start(id);
+        let clock = cluster.process(id).shared.clone();
+        let _virtual_time = cluster.runtime.enter();
+        assert!(Some(&clock.clock.now()) > sealed.last());
+    }
+}
+
+#[test]
 fn a_deposed_leader_seals_nothing() {
     let mut cluster = three_voters_and_a_learner();
     let [leader] = cluster.cast();

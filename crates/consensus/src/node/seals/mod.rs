@@ -3,7 +3,7 @@
 //!
 //! It lets an idle group's time move on without an entry. The leader's own clock keeps the promise
 //! for its term. For later terms a majority *upholds* it: each of them is proven, is not beyond the
-//! leader's term, and has its clock past that time on its disk. Any later leader needs the vote of
+//! leader's term, and has its clock past that time on its disk (see `ceiling`). Any later leader needs the vote of
 //! one of them, and the envelope with that vote raises its clock.
 //!
 //! One change of members keeps that so, since the majorities before and after it meet. After two they
@@ -17,6 +17,7 @@
 //! visited. The judging goes by a table of [`Summary`]s, and is done only at the end of a turn, when
 //! every replica that has changed has put a new one there.
 
+mod ceiling;
 mod motions;
 
 use std::mem::take;
@@ -31,6 +32,8 @@ use crate::group::Shared;
 use crate::layout::Seal;
 use crate::message::{Message, Position};
 use crate::replica::{Replica, Summary};
+pub use ceiling::CEILING_AHEAD;
+use ceiling::Ceiling;
 use motions::Motions;
 
 #[derive(Default)]
@@ -38,6 +41,7 @@ pub struct Seals {
     /// By the number of the group.
     rows: Vec<Option<Row>>,
     motions: Motions,
+    pub ceiling: Ceiling,
     /// The messages that wait for the end of the turn.
     inbox: Vec<(NodeId, Message)>,
     /// Whether a learner has heard a seal that the log's header lacks.
@@ -79,6 +83,10 @@ impl Seals {
             .summary = summary;
         self.motions.note(group, &summary, replica.held_members());
         self.show(shared, group);
+    }
+
+    pub fn has_messages(&self) -> bool {
+        !self.inbox.is_empty()
     }
 
     pub fn has_unwritten(&self) -> bool {
@@ -198,7 +206,11 @@ impl<M: Machine> Node<M> {
         if let Some(&(first, _)) = terms.first() {
             self.cx.shared.clock.observe(time.next());
             let uphold = Message::CloseTimeAck { time, terms };
-            self.cx.after_clock_is_written.push((from, first, uphold));
+            match self.seals.ceiling.admit(time) {
+                false => self.cx.after_clock_is_written.push((from, first, uphold)),
+                true if from == self.cx.me => self.seals.handle_message(from, uphold),
+                true => self.cx.links.send(from, first, uphold),
+            }
         }
     }
 
