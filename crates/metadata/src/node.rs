@@ -21,6 +21,7 @@ use crate::census::Census;
 use crate::dates::Dates;
 use crate::detached::DetachedSteps;
 use crate::divergence::FollowedTermJumps;
+use crate::feed::Feeds;
 use crate::fetcher::{Admission, Fetcher};
 use crate::gate::WriteGate;
 use crate::holds::Holds;
@@ -67,6 +68,7 @@ pub struct Node {
     pub found_spans: FoundSpans,
     pub open_files: OpenFiles,
     pub watches: Watches,
+    pub feeds: Feeds,
     pub holds: Holds,
     pub absences: crate::absences::Absences,
     pub reserve: Reserve,
@@ -129,9 +131,11 @@ impl Node {
         let (peers, tide) = (Peers::new(env.clone()), Tide::load(&StoredMark::new(&disks), shown)?);
         let followed_term_jumps = FollowedTermJumps::load(&*disks.store)?;
         let (founding, fault) = (config.map.clone(), watch::Sender::new(None));
-        let of_groups = levels.clone();
-        let load =
-            move |group, state: &dyn State| Machine::load(group, &founding, &of_groups, state);
+        let (of_groups, feeds) = (levels.clone(), Feeds::default());
+        let stamps = feeds.stamps.clone();
+        let load = move |group, state: &dyn State| {
+            Machine::load(group, &founding, &of_groups, stamps.clone(), state)
+        };
         Ok(Node {
             env: env.clone(),
             id,
@@ -147,6 +151,7 @@ impl Node {
             found_spans: FoundSpans::default(),
             open_files: OpenFiles::default(),
             watches: Watches::default(),
+            feeds,
             holds: Holds::default(),
             absences: Default::default(),
             reserve: Reserve::default(),
