@@ -58,7 +58,7 @@ pub enum Bug {
     IgnoreRegionAhead,
     /// Calls between voters carry no clock, so an entry can be dated before its cause.
     CallWithoutClock,
-    /// A learner counts entries toward the tide mark that its log has not synced.
+    /// A learner counts entries and seals toward the tide mark that its log has not synced.
     CountUnsyncedEntries,
     /// A learner stores what its region's tide mark has not passed.
     FlushPastMark,

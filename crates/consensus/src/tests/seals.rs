@@ -101,9 +101,9 @@ fn a_deposed_leader_seals_nothing() {
 
 #[test]
 fn a_learner_shows_the_same_time_again_after_a_power_cut() {
-    let mut cluster = three_voters_and_a_learner();
+    let mut cluster = Cluster::plan(placement(1, &[1, 2, 3], &[4]), 1, 0);
     cluster.server(4).has_tide_mark = true;
-    cluster.start(4);
+    cluster.ids().into_iter().for_each(|id| cluster.start(id));
     let [leader] = cluster.cast();
     cluster.write("line");
     cluster.server(4).disk_delay_ms = 50;

@@ -24,6 +24,7 @@ use std::mem::take;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{GroupId, NodeId, Time};
 
 use super::{Node, place_of};
@@ -229,7 +230,7 @@ impl<M: Machine> Node<M> {
             if has_entries && time > row.heard.time {
                 let seal = Seal { index: entry.index, time };
                 row.heard = seal;
-                match row.summary.is_voter {
+                match row.summary.is_voter || planted::is(Bug::CountUnsyncedEntries) {
                     true => self.seals.trust(&self.cx.shared, group, seal),
                     false => {
                         self.seals.has_unwritten = true;
