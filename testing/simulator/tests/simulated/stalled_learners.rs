@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewater_consensus::Limits;
-use tidewater_protocol::NodeKind;
 use tidewater_protocol::planted::Bug;
+use tidewater_protocol::{NodeKind, Role};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::Shape;
 use tidewater_simulator::sim::{Death, Machine, Route, Side, Trouble};
@@ -61,7 +61,7 @@ fn a_power_cut_of_a_region_takes_back_nothing_that_its_learners_have_shown() {
                 node.start();
             }
             sleep(Duration::from_secs(2)).await;
-            let found = stat(&mut warm_caller(cluster, &nodes[0]).await?, "x").await;
+            let found = stat(&mut cluster.port_caller(&nodes[0], Role::Host).await?, "x").await;
             cluster.world.mend(cut);
             match found {
                 Ok(Ok(_)) => Ok(()),
