@@ -54,6 +54,10 @@ impl State for Watched<'_> {
         self.state.scan(from, to)
     }
 
+    fn scan_since(&self, from: &[u8], to: &[u8], time: u64) -> Scan<'_> {
+        self.state.scan_since(from, to, time)
+    }
+
     fn has_rows(&self, key: &[u8], rows: usize) -> bool {
         self.state.has_rows(key, rows)
     }
