@@ -6,7 +6,6 @@
 //! The packet is never repeated, so a sealed failure proves that the write has not run. Silence proves nothing: the write is
 //! then in doubt, as after a broken connection, and only its outcome ends that. See journal/write-port.md.
 
-use std::future::pending;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -20,6 +19,7 @@ use tidewater_protocol::write::{Mutate, Outcome};
 use tidewater_protocol::{GroupId, RpcError};
 use tokio::time::Instant;
 
+use crate::hedge::Leg;
 use crate::retry::Purpose;
 use crate::{Client, Error, Result};
 
@@ -66,7 +66,9 @@ impl Client {
         let route = self.choose(group, &self.retry(Purpose::Read, deadline));
         let peer = route.peer.clone();
         let mut datagram = pin!(peer.call_once(request, self.user.uid).fuse());
-        let failure = match retry.wait_for(&peer, &mut datagram, pending).await {
+        let leg = Leg { group, node: route.node, peer: &peer, began: Instant::now() };
+        let better_node = || self.until_unresponsive(leg);
+        let failure = match retry.wait_for(&peer, &mut datagram, better_node).await {
             Ok(Some((outcome, news))) => {
                 self.count_request();
                 return Ok(self.answered(route, &retry, (outcome, Some(news), Bytes::new())));

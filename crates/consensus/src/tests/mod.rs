@@ -3,7 +3,9 @@
 mod catching_up;
 mod clocks;
 mod cluster;
+mod cold_rows;
 mod divergence;
+mod lasting;
 mod leaders;
 mod ledger;
 mod marks;
