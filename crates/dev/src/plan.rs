@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -48,6 +48,8 @@ pub struct Shape {
     pub shards: u16,
     /// The round trips from east to west, from east to north, and from west to north.
     pub round_trips: [Duration; 3],
+    /// What one region can send to another in a second, if that is capped.
+    pub link_rate: Option<ByteSize>,
     /// How long removed and replaced files are kept, if not the usual time.
     pub retention: Option<Duration>,
     /// How patient the cluster is with its disks and its writers.
@@ -68,6 +70,7 @@ impl Default for Shape {
             disk_size: ByteSize::gib(1),
             shards: 256,
             round_trips: [60, 100, 150].map(Duration::from_millis),
+            link_rate: None,
             retention: None,
             care: StoragePolicy::DEV,
             severable: false,
@@ -145,7 +148,8 @@ impl Shape {
         let links = self.links(&hosts, &spares, &mut addresses)?;
         deployment.found(&hosts, |config| self.adjust(config, &links))?;
         let control = addresses.next()?;
-        let relay = (!links.is_empty()).then_some(RelayConfig { control, links });
+        let bytes_per_s = self.link_rate.and_then(|rate| NonZeroU64::new(rate.as_u64()));
+        let relay = (!links.is_empty()).then_some(RelayConfig { control, links, bytes_per_s });
         Ok(Plan { relay, spares })
     }
 

@@ -1,14 +1,17 @@
 //! The distance between regions: a TCP proxy that delays bytes, and holds them during a cut.
 //!
+//! It may also cap what each region sends to each other, through one queue that drops nothing.
+//!
 //! A cut is silent. Connections stay open and nothing crosses, not even their closing. What was on
 //! its way arrives after the heal, as it does when TCP retransmits.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -20,6 +23,8 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::plan::REGIONS;
 
 const CUT_FILE: &str = "cut.toml";
 const CHUNK_BYTES: usize = 128 << 10;
@@ -37,6 +42,8 @@ pub struct RelayConfig {
     /// A connection to this address makes it read the cuts again.
     pub control: String,
     pub links: Vec<Link>,
+    /// What one region can send to another in a second, if that is capped.
+    pub bytes_per_s: Option<NonZeroU64>,
 }
 
 /// The way from one region to one node of another, or between two nodes of one region.
@@ -87,8 +94,14 @@ pub async fn run(config: &RelayConfig, dir: &Path) -> Result<()> {
     let cut = watch::Sender::new(Cuts::load(dir));
     // Each dialer's links have one thread. Threads that share their tasks wake each other for every packet.
     let mut by_dialer = BTreeMap::<_, Vec<_>>::new();
+    let mut caps = BTreeMap::new();
     for link in &config.links {
-        let wire = Wire { link: Arc::new(link.clone()), cut: cut.subscribe() };
+        let [dialer, other] = &link.ends;
+        let rate = config.bytes_per_s.filter(|_| REGIONS.contains(&dialer.as_str()));
+        let new = |bytes_per_s| Arc::new(Cap { bytes_per_s, free: Mutex::new(Instant::now()) });
+        let caps = [(dialer, other), (other, dialer)]
+            .map(|way| caps.entry(way).or_insert_with(|| rate.map(new)).clone());
+        let wire = Wire { link: Arc::new(link.clone()), cut: cut.subscribe(), caps };
         by_dialer
             .entry(&link.ends[0])
             .or_default()
@@ -125,6 +138,25 @@ async fn accept(listener: &TcpListener) -> TcpStream {
 struct Wire {
     link: Arc<Link>,
     cut: watch::Receiver<Cuts>,
+    /// From the dialer, and to it.
+    caps: [Option<Arc<Cap>>; 2],
+}
+
+/// The queue of all that one region sends to another.
+struct Cap {
+    bytes_per_s: NonZeroU64,
+    /// When all that has been queued will have left.
+    free: Mutex<Instant>,
+}
+
+impl Cap {
+    /// Queues so many bytes, and says when they will have left.
+    fn queue(&self, bytes: usize) -> Instant {
+        let mut free = self.free.lock().expect("nothing panics under this lock");
+        let time = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.get() as f64);
+        *free = Instant::now().max(*free) + time;
+        *free
+    }
 }
 
 /// Bytes on their way. None at all stand for the end of the stream.
@@ -147,7 +179,7 @@ impl Wire {
         let ((sent, outbound), (answered, inbound)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let [dialer, node] = &self.link.ends;
-        let mut taking = pin!(self.take(from_near, sent));
+        let mut taking = pin!(self.take(from_near, &self.caps[0], sent));
         // A dialer that gives up during a cut leaves no trace on the other side.
         tokio::select! {
             biased;
@@ -160,20 +192,26 @@ impl Wire {
         tokio::join!(
             taking,
             self.deliver([dialer, node], outbound, to_far),
-            self.take(from_far, answered),
+            self.take(from_far, &self.caps[1], answered),
             self.deliver([node, dialer], inbound, to_near),
         );
         Ok(())
     }
 
     /// Reads until the stream ends or nobody delivers any more. The window bounds the channel.
-    async fn take(&self, mut from: OwnedReadHalf, chunks: mpsc::UnboundedSender<Chunk>) {
+    async fn take(
+        &self,
+        mut from: OwnedReadHalf,
+        cap: &Option<Arc<Cap>>,
+        chunks: mpsc::UnboundedSender<Chunk>,
+    ) {
         let window = Arc::new(Semaphore::new(WINDOW_BYTES));
         loop {
             let bytes = read_chunk(&mut from).await.unwrap_or_default();
             let (is_last, cost) = (bytes.is_empty(), bytes.len() + size_of::<Chunk>());
             let Ok(_window) = window.clone().acquire_many_owned(cost as u32).await else { return };
-            let due = Instant::now() + Duration::from_micros(self.link.delay_us);
+            let left = cap.as_ref().map_or_else(Instant::now, |cap| cap.queue(bytes.len()));
+            let due = left + Duration::from_micros(self.link.delay_us);
             if chunks.send(Chunk { bytes, due, _window }).is_err() || is_last {
                 return;
             }
