@@ -23,7 +23,8 @@ use crate::pages::Extent;
 use crate::space::Space;
 use crate::store::{MAX_PACKED_BLOCKS, Store, cost_bytes};
 use crate::{
-    Block, FileSystem, OpenError, ScrubTimes, Usage, Wait, identity, scrub_times, testimony,
+    Block, FileSystem, OpenError, ScrubTimes, SweepMark, Usage, Wait, identity, scrub_times,
+    sweep_mark, testimony,
 };
 
 /// Changes to one block take turns. Blocks share this many locks, so that few others wait with them.
@@ -284,6 +285,19 @@ impl Disk {
         self.read_waiting(block, pages, Wait::AsNeeded)
     }
 
+    /// Like [`Disk::read`], but a disk that spins reads the rest of the block too, so that it is in the cache.
+    pub fn read_ahead(
+        &self,
+        block: BlockId,
+        pages: Range<u32>,
+    ) -> Result<(Bytes, Bytes), BlockServiceError> {
+        if self.store.spins.load(Relaxed) && block.is_valid() && pages.end < block.span.pages().end
+        {
+            _ = self.read(block, pages.start..block.span.pages().end);
+        }
+        self.read(block, pages)
+    }
+
     fn read_waiting(
         &self,
         block: BlockId,
@@ -399,6 +413,16 @@ impl Disk {
     /// Durably notes when each volume was last scrubbed. Calls must take turns.
     pub fn set_scrub_times(&self, times: &ScrubTimes) -> Result<(), BlockServiceError> {
         self.attempt(|| scrub_times::save(&*self.files, times))
+    }
+
+    /// What was last given to [`Disk::set_sweep_mark`].
+    pub fn sweep_mark(&self) -> Result<SweepMark, BlockServiceError> {
+        self.attempt(|| sweep_mark::load(&*self.files))
+    }
+
+    /// Durably notes how far it has been swept. Calls must take turns.
+    pub fn set_sweep_mark(&self, mark: SweepMark) -> Result<(), BlockServiceError> {
+        self.attempt(|| sweep_mark::save(&*self.files, mark))
     }
 
     /// All that was given to [`Disk::add_testimony`]. A disk that has been emptied does not answer.

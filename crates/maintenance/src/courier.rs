@@ -3,7 +3,7 @@
 //! All who want one span ask the same node, and there they join the same *trip*. A trip asks the local
 //! disks what they lack, reads the span from the nearest place that has it, and stores what they
 //! lacked. Readers are answered from memory as soon as the span is verified, so they do not depend on
-//! the local disks being alive or having room.
+//! the local disks being alive or having room. A crowd of them is sent on to [lenders](crate::lending).
 //!
 //! The backlog's short spans make their trips [in batches](crate::batch_copy), and come here only if that fails.
 
@@ -15,9 +15,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_blocks::CodedSpan;
 use tidewater_client::contents::{self, STALL_STEP};
-use tidewater_protocol::block::{BlockServiceError, FetchBlock, SpanId};
+use tidewater_protocol::block::{BlockServiceError, FetchBlock, PAGE_BYTES, SpanId};
 use tidewater_protocol::fetch::{CopySpan, couriers};
 use tidewater_protocol::{HashMap, RegionId, RpcError};
+use tidewater_storage::Crowds;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -27,13 +28,18 @@ use crate::gather::DISK_TIMEOUT;
 use crate::holding::SpanPresence;
 use crate::kept::{Limits, TtlCache};
 use crate::lending::reply;
+use crate::long_link::SMALL_SPAN_BYTES;
 use crate::mirror::POLL_PERIOD;
 use crate::sources::SourceQueues;
 use crate::worker::{Maintenance, TaskError};
 
-/// How many bytes of the backlog may be under way. A link of 150 ms and 400 MB/s holds 60 MB, and as
-/// much again is being coded and stored.
-const BACKLOG_BYTES: usize = 192 << 20;
+/// How many bytes of the backlog may be under way, in large spans and in small ones. A link of 150 ms and 400 MB/s holds
+/// 60 MB, and as much again is being coded and stored. It is the [link](crate::long_link) that decides how fast they come.
+const LARGE_BACKLOG_BYTES: usize = 160 << 20;
+const SMALL_BACKLOG_BYTES: usize = 96 << 20;
+
+/// After so many couriers have failed, a span may be copied by a [detour](crate::detour). One cut link stops only two.
+const COURIERS_BEFORE_DETOUR: usize = 3;
 
 /// How many bytes may be under way for readers, on top of that.
 const URGENT_BYTES: usize = 256 << 20;
@@ -50,14 +56,16 @@ const READER_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A trip that has queued for longer asks the disks again. Another node may have brought its span.
-const HOLDING_AGES: Duration = Duration::from_millis(100);
+pub const HOLDING_AGES: Duration = Duration::from_millis(100);
 
 pub struct SpanFetcher {
     trips: Mutex<HashMap<SpanId, Trip>>,
     kept: Mutex<TtlCache<SpanId, Arc<CodedSpan>>>,
     pub sources: SourceQueues,
     pub arrivals: Arrivals,
-    backlog_bytes: Semaphore,
+    crowds: Mutex<Crowds>,
+    large_backlog_bytes: Semaphore,
+    small_backlog_bytes: Semaphore,
     urgent_bytes: Semaphore,
 }
 
@@ -82,7 +90,9 @@ impl SpanFetcher {
             kept: Mutex::new(TtlCache::new(KEPT_SPANS)),
             sources: SourceQueues::default(),
             arrivals: Arrivals::default(),
-            backlog_bytes: Semaphore::new(BACKLOG_BYTES),
+            crowds: Mutex::default(),
+            large_backlog_bytes: Semaphore::new(LARGE_BACKLOG_BYTES),
+            small_backlog_bytes: Semaphore::new(SMALL_BACKLOG_BYTES),
             urgent_bytes: Semaphore::new(URGENT_BYTES),
         }
     }
@@ -110,7 +120,24 @@ impl SpanFetcher {
 
     /// Waits for room in memory for a batch.
     pub async fn batch_turn(&self, bytes: u32) -> Option<SemaphorePermit<'_>> {
-        self.backlog_bytes.acquire_many(bytes).await.ok()
+        self.small_backlog_bytes.acquire_many(bytes).await.ok()
+    }
+
+    /// The same for one span that no reader waits for.
+    pub async fn backlog_turn(&self, id: SpanId) -> Option<SemaphorePermit<'_>> {
+        match id.len <= SMALL_SPAN_BYTES {
+            true => self.batch_turn(id.len).await,
+            false => self.large_backlog_bytes.acquire_many(id.len).await.ok(),
+        }
+    }
+
+    /// What a [`FetchBlock`] would get, if the span is in memory or on its way. It begins no trip.
+    pub async fn in_hand(&self, id: SpanId) -> Option<Result<Arc<CodedSpan>, BlockServiceError>> {
+        if let Some(span) = self.recall(id) {
+            return Some(Ok(span));
+        }
+        let mut trip = self.trips.lock().get(&id).filter(|it| it.borrow().urgent)?.subscribe();
+        Some(read_from(&mut trip).await)
     }
 
     /// Waits for room in memory. A trip that a reader joins leaves the backlog's queue for theirs.
@@ -122,7 +149,7 @@ impl SpanFetcher {
         tokio::select! {
             biased;
             turn = urgently => turn.ok(),
-            turn = self.backlog_bytes.acquire_many(id.len) => turn.ok(),
+            turn = self.backlog_turn(id) => turn,
         }
     }
 }
@@ -132,10 +159,9 @@ impl Maintenance {
     pub async fn send_for(&self, span: SpanId, origin: RegionId) -> Result<(), TaskError> {
         // A courier is tried even if the registry thinks it silent. Workers hear that at different
         // times, and would choose different couriers.
-        for node in couriers(&self.client.map(), self.region, span) {
-            if self.mirror.is_stranded(node) {
-                continue;
-            }
+        let mut couriers = couriers(&self.client.map(), self.region, span);
+        couriers.retain(|&node| !self.mirror.is_stranded(node));
+        for (tried, &node) in (1..).zip(&couriers) {
             loop {
                 match self.ask_anyway(node, CopySpan { span, origin }).await {
                     Err(TaskError::Disk(BlockServiceError::Pending)) => {}
@@ -143,6 +169,12 @@ impl Maintenance {
                     Err(TaskError::Disk(BlockServiceError::OutOfReach)) => break,
                     answer => return answer,
                 }
+            }
+            if tried == COURIERS_BEFORE_DETOUR.min(couriers.len())
+                && self.holding(span, self.region).await.is_cut_off
+                && Box::pin(self.copy_block_by_block(span, origin)).await.is_ok()
+            {
+                return Ok(());
             }
         }
         Err(RpcError::Unreachable.into())
@@ -177,13 +209,25 @@ impl Maintenance {
     /// Answers [`FetchBlock`].
     pub async fn fetch_block(
         self: &Arc<Self>,
-        FetchBlock { origin, block, pages }: FetchBlock,
+        FetchBlock { origin, block, pages, unless_crowded }: FetchBlock,
     ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
+        let mut trip = None;
         let span = match self.courier.recall(block.span) {
             _ if !block.is_valid() => Err(BlockServiceError::Invalid),
             Some(span) => Ok(span),
-            None => read_from(self.join(block.span, origin, true)?).await,
+            None => read_from(trip.insert(self.join(block.span, origin, true)?)).await,
         };
+        let count = || {
+            let bytes = block.span.block_bytes().min(pages.len() * PAGE_BYTES);
+            self.courier.crowds.lock().count_in_span(block, bytes, Instant::now())
+        };
+        if let Some(lenders) = (span.is_ok() && unless_crowded).then(count).flatten() {
+            // Lenders that find the span on the disks spread over those, and not over this node alone.
+            if let Some(mut trip) = trip {
+                _ = timeout(READER_TIMEOUT, trip.wait_for(|it| it.whole.is_some())).await.map(drop);
+            }
+            return Ok(reply(Err(BlockServiceError::Crowded(lenders))));
+        }
         Ok(reply(span.and_then(|span| span.blocks()[usize::from(block.index)].slice(pages))))
     }
 
@@ -322,6 +366,11 @@ impl Maintenance {
                 () = reader_is_held_up => {}
             }
         }
+        if sources.first() != Some(&self.region)
+            && let Some(span) = Box::pin(self.borrow_span(id)).await
+        {
+            return Ok(span);
+        }
         self.read_sources(trip, id, &sources, Lane::Urgent, reads).await
     }
 
@@ -358,7 +407,7 @@ async fn until_urgent(trip: &Trip) {
 
 /// Waits a little for a trip's span.
 async fn read_from(
-    mut trip: watch::Receiver<Progress>,
+    trip: &mut watch::Receiver<Progress>,
 ) -> Result<Arc<CodedSpan>, BlockServiceError> {
     let has_news = |progress: &Progress| progress.span.is_some() || progress.whole.is_some();
     _ = timeout(READER_TIMEOUT, trip.wait_for(has_news)).await;

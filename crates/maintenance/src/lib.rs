@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | follow a shard's `chores` | the live node with the best claim to the shard | a chore stays queued until it is done |
 //! | bring a span from another region (`courier`), or many short ones (`batch_copy`) | the live node with the best claim to the span | the disks are asked first |
+//! | the same by a `detour`, when no node reaches all of the span's disks | each disk's node | likewise |
 //! | serve a crowded block from memory (`lending`) | the nodes with the best claims to the block | nothing need be |
 //! | `fill` a successor, or a disk that has booted | that disk's node | the disks are listed first |
 //! | notice a disk's `rollback` | that disk's node | the disk's generation stays behind until it is filled |
@@ -12,6 +13,7 @@
 //! | `scrub` and sweep (`reap`) a disk | that disk's node | the disk notes when each volume was scrubbed |
 //! | hand back or erase the `strays` of a disk | that disk's node | the disks are asked first |
 //! | follow up a region's `losses` | the live node with the best claim | the registry logs them |
+//! | sift a long shard's records for its `audit` | the live node with the best claim to the shard | the node that follows up has bookmarks |
 //!
 //! So two workers that disagree about who is alive only repeat work. No last copy is erased: `reap` erases
 //! on a logged decision that no file has the block, `strays` when it has seen the span whole without the
@@ -19,10 +21,13 @@
 
 mod ages;
 mod arrivals;
+mod audit;
 mod batch_copy;
 mod calls;
 mod chores;
+mod congestion;
 mod courier;
+mod detour;
 mod fill;
 mod gather;
 mod heartbeats;
@@ -31,6 +36,7 @@ mod inventory;
 mod kept;
 mod lending;
 mod levels;
+mod long_link;
 mod losses;
 mod lost;
 mod mend;

@@ -14,13 +14,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use tidewater_blocks::{Disk, SweepMark};
 use tidewater_protocol::block::{BlockId, EraseBlocks, Listing, SpanId};
 use tidewater_protocol::upkeep::{ErasuresDropped, FindFenced, ReplicationTask, Task, Upkeep};
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{DiskId, Time, VolumeId};
 use tokio::time::{Instant, sleep};
 
-use crate::records::names;
 use crate::worker::{Maintenance, TaskError};
 
 /// How often a node looks for leftovers, and for disks whose sweep is due.
@@ -36,17 +36,31 @@ const REST_PER_FULL_SWEEP: u32 = 9;
 /// In how many ticks a block that looks left over is asked about.
 const LEFTOVER_ROUNDS: usize = 4;
 
+/// A disk's mark is stored once it would spare a restart this many questions. So an idle disk is not written.
+const SPANS_WORTH_A_MARK: usize = 256;
+
 /// How far the sweep of one disk has got.
 #[derive(Default)]
 struct Swept {
     /// When all of its volumes were last swept.
     at: Option<Instant>,
-    /// Files born before this have been looked at. Blocks that come later still are the scrub's.
-    born_before: Time,
-    /// The erasures that were dropped by this time have been made up for.
-    made_up_to: Time,
+    /// Blocks that come later than the sweep of their files are the scrub's.
+    mark: SweepMark,
+    /// How many spans have been asked about since the mark was stored.
+    unmarked_spans: usize,
+    /// Whether its unsaved blocks have been counted. That count does not outlive a restart.
+    has_counted: bool,
+    /// The disk's rollbacks when all this began. One brings back blocks that were erased.
+    rollbacks: u32,
     /// When the next sweep for dropped erasures may begin.
     rests_until: Option<Instant>,
+}
+
+/// What became of [tidying](Maintenance::tidy) one volume of a disk.
+pub struct Tidied {
+    /// Whether the fate of all spans that were asked about is decided.
+    is_decided: bool,
+    asked_spans: usize,
 }
 
 impl Maintenance {
@@ -88,13 +102,35 @@ impl Maintenance {
             sleep(TICK).await;
             let dropped = self.erasures_dropped().await.unwrap_or_default();
             for disk in self.disks() {
-                let swept = progress.entry(disk).or_default();
+                let Ok(swept) = self.swept_so_far(disk, &mut progress).await else { continue };
                 let made_up = self.make_up_for_erasures(disk, swept, dropped).await;
                 if let Err(setback) = made_up.and(self.sweep_disk(disk, swept).await) {
                     tracing::debug!(%disk, %setback, "a sweep was not completed");
+                } else if swept.unmarked_spans >= SPANS_WORTH_A_MARK {
+                    // If this fails, the next boot asks some questions again.
+                    let mark = swept.mark;
+                    _ = self.on_disk(disk, move |disk| disk.set_sweep_mark(mark)).await;
+                    swept.unmarked_spans = 0;
                 }
             }
         }
+    }
+
+    /// Goes on from the disk's mark, or starts over if the disk has been rolled back.
+    async fn swept_so_far<'a>(
+        &self,
+        disk: DiskId,
+        all: &'a mut BTreeMap<DiskId, Swept>,
+    ) -> Result<&'a mut Swept, TaskError> {
+        let rollbacks = self.progress_of(disk).rollbacks;
+        if all.get(&disk).is_none_or(|swept| swept.rollbacks != rollbacks) {
+            let mut mark = self.on_disk(disk, Disk::sweep_mark).await?;
+            if rollbacks > 0 && std::mem::take(&mut mark) != SweepMark::default() {
+                self.on_disk(disk, move |disk| disk.set_sweep_mark(mark)).await?;
+            }
+            all.insert(disk, Swept { mark, rollbacks, ..Swept::default() });
+        }
+        Ok(all.entry(disk).or_default())
     }
 
     /// Asks about the blocks that this node has reason to think are left over. Each is asked about
@@ -135,13 +171,14 @@ impl Maintenance {
         dropped: Time,
     ) -> Result<(), TaskError> {
         let began = Instant::now();
-        if dropped <= swept.made_up_to || swept.rests_until.is_some_and(|until| began < until) {
+        if dropped <= swept.mark.made_up_to || swept.rests_until.is_some_and(|until| began < until)
+        {
             return Ok(());
         }
-        (swept.at, swept.born_before) = (None, Time::ZERO);
+        (swept.at, swept.mark.born_before) = (None, Time::ZERO);
         let outcome = self.sweep_disk(disk, swept).await;
         swept.rests_until = Some(Instant::now() + began.elapsed() * REST_PER_FULL_SWEEP);
-        outcome.map(|()| swept.made_up_to = dropped)
+        outcome.map(|()| swept.mark.made_up_to = dropped)
     }
 
     pub fn sweep_period(&self) -> Duration {
@@ -154,34 +191,39 @@ impl Maintenance {
             swept.at = Some(Instant::now());
             let abandoned_before = self.abandoned_before().await?;
             let mut is_done: Result<bool, TaskError> = Ok(true);
+            let mut asked_spans = 0;
             for volume in volumes {
-                let tidied = self.tidy(disk, volume, swept.born_before).await;
-                is_done = is_done.and_then(|so_far| Ok(tidied? && so_far));
+                let tidied =
+                    self.tidy(disk, volume, swept.mark.born_before, !swept.has_counted).await;
+                asked_spans += tidied.as_ref().map_or(0, |it| it.asked_spans);
+                is_done = is_done.and_then(|so_far| Ok(tidied?.is_decided && so_far));
             }
             if is_done? {
-                swept.born_before = abandoned_before;
+                (swept.mark.born_before, swept.has_counted) = (abandoned_before, true);
+                swept.unmarked_spans += asked_spans;
             }
         }
         Ok(())
     }
 
     /// Erases what may go of one volume on one disk. Files born before `from` are not asked about.
-    /// Returns whether the fate of all the others is decided.
     pub async fn tidy(
         &self,
         disk: DiskId,
         volume: VolumeId,
         from: Time,
-    ) -> Result<bool, TaskError> {
-        let (mut after, mut are_all_decided) = (None, true);
+        counts_unsaved: bool,
+    ) -> Result<Tidied, TaskError> {
+        let (mut after, mut tidied) = (None, Tidied { is_decided: true, asked_spans: 0 });
         while let Some(mut blocks) = self.own_blocks(disk, volume, &mut after).await? {
             let spans =
                 blocks.iter().map(|block| block.span).filter(|span| span.file.born() >= from);
-            let (dead, are_decided) =
-                self.judge(self.old_or_purged(spans.collect()).await?).await?;
-            are_all_decided &= are_decided;
-            if from == Time::ZERO {
-                // The count of unsaved blocks does not outlive a restart.
+            let due = self.old_or_purged(spans.collect()).await?;
+            tidied.asked_spans += due.len();
+            self.pace.ask_about(due.len(), &self.client.map(), self.region).await;
+            let (dead, are_decided) = self.judge(due).await?;
+            tidied.is_decided &= are_decided;
+            if counts_unsaved {
                 let young_from = self.client.now() - self.client.map().care.abandon_after;
                 let young = blocks.iter().filter(|block| block.span.file.born() >= young_from);
                 young.for_each(|&block| self.storage.unsaved().add(disk, block));
@@ -189,7 +231,7 @@ impl Maintenance {
             blocks.retain(|block| dead.contains(&block.span));
             self.on_disk(disk, move |disk| disk.erase(&blocks)).await?;
         }
-        Ok(are_all_decided)
+        Ok(tidied)
     }
 
     /// Those of `spans` that are old enough to ask about, and that no file has or ever will have.
@@ -235,21 +277,20 @@ impl Maintenance {
     /// The dead ones, and whether all the others have a record. The primary fences nothing while a region
     /// may have diverged, so a file without one must be asked about again.
     async fn judge(&self, spans: Vec<SpanId>) -> Result<(BTreeSet<SpanId>, bool), TaskError> {
-        let files = || spans.iter().map(|span| span.file);
-        let records = self.records(files().collect()).await?;
-        let unrecorded = files().filter(|file| !records.contains_key(file));
+        let named = self.are_named(spans.clone()).await?;
+        let unrecorded =
+            spans.iter().filter(|span| !named.contains_key(span)).map(|span| span.file);
         let mut fenced = BTreeSet::new();
         for (shard, files) in self.by_home(unrecorded.collect()) {
             let call = Upkeep { shard, task: Task::Fence(files) };
             fenced.extend(self.client.call_leader(shard.into(), &call).await?);
         }
         let shards = self.client.map().shards;
-        let is_dead = |&span: &SpanId| match records.get(&span.file) {
-            Some(layout) => !names(layout, span),
+        let is_dead = |&span: &SpanId| match named.get(&span) {
+            Some(is_named) => !is_named,
             None => fenced.contains(&span.file) || !shards.contains(span.file.home()),
         };
-        let are_decided =
-            spans.iter().all(|span| records.contains_key(&span.file) || is_dead(span));
+        let are_decided = spans.iter().all(|span| named.contains_key(span) || is_dead(span));
         Ok((spans.into_iter().filter(is_dead).collect(), are_decided))
     }
 

@@ -23,8 +23,9 @@ const FORGOTTEN_BYTES: u64 = 1 << 20;
 /// Further blocks go uncounted until the period is over.
 const MAX_COUNTED: usize = 65_536;
 
+/// How much has lately been asked of each block, or of each span.
 #[derive(Default)]
-pub(crate) struct Crowds {
+pub struct Crowds {
     asked_bytes: HashMap<BlockId, u64>,
     halved: Option<Instant>,
 }
@@ -32,6 +33,18 @@ pub(crate) struct Crowds {
 impl Crowds {
     /// Counts a read. If its block is crowded, returns how many nodes should share its readers.
     pub fn count(&mut self, block: BlockId, bytes: usize, now: Instant) -> Option<u8> {
+        let asked = self.add(block, bytes, now)?;
+        (asked > CROWDED_BYTES).then(|| lenders_for(asked, block))
+    }
+
+    /// The same for a node that serves all blocks of the span. It takes more than one reader of all of it to be a crowd.
+    pub fn count_in_span(&mut self, block: BlockId, bytes: usize, now: Instant) -> Option<u8> {
+        let (asked, span) = (self.add(block.span.block(0), bytes, now)?, block.span);
+        let is_crowded = asked > CROWDED_BYTES.max(2 * u64::from(span.len));
+        is_crowded.then(|| lenders_for(asked / span.geometry.data() as u64, block))
+    }
+
+    fn add(&mut self, block: BlockId, bytes: usize, now: Instant) -> Option<u64> {
         let periods = (now - *self.halved.get_or_insert(now)).div_duration_f32(HALF_LIFE) as u32;
         if periods > 0 {
             self.halved = Some(now);
@@ -45,7 +58,11 @@ impl Crowds {
         }
         let asked = self.asked_bytes.get_mut(&block)?;
         *asked += bytes as u64;
-        let share = MIN_SHARE_BYTES.max(READS_IN_A_SHARE * block.span.block_bytes() as u64);
-        (*asked > CROWDED_BYTES).then(|| asked.div_ceil(share).try_into().unwrap_or(u8::MAX))
+        Some(*asked)
     }
+}
+
+fn lenders_for(asked_bytes: u64, block: BlockId) -> u8 {
+    let share = MIN_SHARE_BYTES.max(READS_IN_A_SHARE * block.span.block_bytes() as u64);
+    asked_bytes.div_ceil(share).try_into().unwrap_or(u8::MAX)
 }
