@@ -42,6 +42,7 @@ mod repeats;
 mod restored_loops;
 mod rounds;
 mod seeds;
+mod slow_nodes;
 mod slow_ways;
 mod spreading;
 mod starting;
