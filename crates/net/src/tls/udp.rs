@@ -81,6 +81,13 @@ impl Bound {
         let udp = bind(address)?;
         let (port, offload) = (udp.local_addr()?.port(), UdpSocketState::new((&udp).into())?);
         let has_any_address = address.ip().is_unspecified();
+        // `offload` asks for notes with each packet that nothing here reads. One socket that wants the time of arrival makes the
+        // kernel read the clock for every packet of the machine. It does no harm if they stay on.
+        _ = setsockopt(&udp, sockopt::ReceiveTimestampns, &false);
+        _ = setsockopt(&udp, sockopt::IpRecvTos, &false);
+        if !has_any_address {
+            _ = setsockopt(&udp, sockopt::Ipv4PacketInfo, &false);
+        }
         Ok(Bound { udp, port, has_any_address, offload, runtime, watched: OnceLock::new() })
     }
 
