@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_address};
 
 /// Shorter buffers are left to the allocator.
 const MIN_BYTES: usize = 64 << 10;

@@ -7,9 +7,19 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Code that meets a cold object waits for one of its lines after another. After this, those waits overlap.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<i8>();
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// The same for a value that may be gone.
+#[inline]
+pub fn prefetch_address<T>(address: *const T) {
+    prefetch_bytes(address.cast(), size_of::<T>());
+}
+
+#[inline]
+fn prefetch_bytes(start: *const i8, len: usize) {
     let offset = start.addr() % CACHE_LINE_BYTES;
-    for at in (0..offset + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
+    for at in (0..offset + len).step_by(CACHE_LINE_BYTES) {
         prefetch_line(start.wrapping_sub(offset).wrapping_add(at));
     }
 }

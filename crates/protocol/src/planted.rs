@@ -22,6 +22,8 @@ pub enum Bug {
     RunWriteFromEachPacket,
     /// A client takes a write whose datagram is not answered for one that has not run.
     TakeSilenceForRefusal,
+    /// The calls of a held batch go by the ask before that of their batch.
+    ShareEarlierAsk,
     /// A directory stays in the flat index although one of its rows is written.
     KeepChangedDirectory,
     /// A repeated request is run again.

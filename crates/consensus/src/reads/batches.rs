@@ -44,6 +44,18 @@ pub struct BatchConfirmer<M: Machine> {
 #[derive(Default)]
 pub struct Confirmation(Stage);
 
+impl Confirmation {
+    /// That of a read which had arrived when this one was first polled, and so may go by the same answers.
+    pub fn share(&self) -> Confirmation {
+        let Stage::Asking { mut arrival, retries, .. } = self.0 else {
+            return Confirmation::default();
+        };
+        arrival.ticket -= u64::from(planted::is(Bug::ShareEarlierAsk));
+        // No count of events is that high, so the read takes its own look.
+        Confirmation(Stage::Asking { arrival, events: u64::MAX, retries })
+    }
+}
+
 #[derive(Default, Clone, Copy)]
 enum Stage {
     #[default]
@@ -135,6 +147,11 @@ impl<M: Machine> BatchConfirmer<M> {
             false if members.is_empty() => Confirming::OutOfReach,
             false => self.ask(look, need, members),
         }
+    }
+
+    /// Whether a read waits for an ask that has yet to leave, which any that arrives now can share.
+    pub fn is_about_to_ask(&self) -> bool {
+        self.unheard == Some((self.asks.next_ticket, self.events))
     }
 
     /// Nothing if the read is sure to go on asking: no event has come since its own last look, or since that of its batch.

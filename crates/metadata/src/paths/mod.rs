@@ -52,7 +52,7 @@ struct Traced {
 pub struct Way {
     pub dirs: Timed<Vec<DirId>>,
     /// Whether it is from the known paths, so that the coordinator may know better.
-    is_remembered: bool,
+    pub is_remembered: bool,
 }
 
 /// Why a way is not at hand.
@@ -76,7 +76,7 @@ impl Way {
 }
 
 /// No path that is resolved for a read at `when` may be dated later than this.
-fn latest_for_paths(present: Present, when: When) -> Result<Time, RpcError> {
+pub fn latest_for_paths(present: Present, when: When) -> Result<Time, RpcError> {
     Ok(match present.resolve(when)? {
         When::Latest { .. } => Time::MAX,
         When::At(time) => time,

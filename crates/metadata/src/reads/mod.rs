@@ -9,6 +9,7 @@
 
 mod index;
 mod port;
+mod recent_paths;
 mod rules;
 
 use std::sync::Arc;

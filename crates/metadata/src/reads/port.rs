@@ -6,20 +6,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
+use smallvec::SmallVec;
+use tidewater_buffers::prefetch;
 use tidewater_consensus::{Ask, BatchConfirmer, Confirmation, Confirming};
-use tidewater_net::datagram::News;
+use tidewater_net::datagram::{CallRef, News};
 use tidewater_net::{FastPath, Peer, PeerCall, Progress, Reply, decode_call};
 use tidewater_protocol::by_path::{ByPath, PathRead, Walked};
-use tidewater_protocol::read::{Answer, GetLayout, List, Lookup, Scope, StatDir};
+use tidewater_protocol::read::{Answer, GetLayout, List, Lookup, Scope, StatDir, When};
 use tidewater_protocol::{FsError, Method, NodeId, Role, RpcError, Time, Timed, codec};
 use tokio::time::Instant;
 
-use super::index::Indexed;
+use super::index::{Hint, Indexed};
+use super::recent_paths::{PathHash, RecentPaths, WirePath};
 use super::rules::{Obstacle, Present, Read, Step, Waits};
 use crate::hindsight::PastRead;
 use crate::machine::Machine;
 use crate::node::Node;
-use crate::paths::{NoWay, Way};
+use crate::paths::{NoWay, Way, latest_for_paths};
 
 /// How long a call may wait here for voters, or for an entry that is committed. Its handler then outlasts an election.
 const CONFIRMING_TIMEOUT: Duration = Duration::from_millis(50);
@@ -28,7 +31,12 @@ const CONFIRMING_TIMEOUT: Duration = Duration::from_millis(50);
 const BLOCKED_TIMEOUT: Duration = Duration::from_millis(3);
 
 /// Nothing tells the thread that a replica has applied more, so it looks again this often while a call waits for that.
+/// The period grows with the wait, up to the time between a crowd's rounds, since each look is a wake-up.
 const POLL_PERIOD: Duration = Duration::from_micros(100);
+const MAX_POLL_PERIOD: Duration = Duration::from_millis(1);
+
+/// A thread's recent paths take this fraction of the index's budget, on top of it.
+const INDEX_BYTES_PER_PATH_BYTE: usize = 16;
 
 pub struct PortReads {
     node: Arc<Node>,
@@ -38,8 +46,9 @@ pub struct PortReads {
     present: Present,
     /// When a call that waits for anything but an answer from a voter is worth another look.
     next_look: Option<Instant>,
-    /// Those whom a poll of the tide mark asks, as of that version of the map.
+    /// Those whom a batch or a poll of the tide mark asks, and paths to shards that are here. Both go by that version of the map.
     own_set: BTreeSet<NodeId>,
+    paths: RecentPaths,
     map_version: Option<u64>,
 }
 
@@ -61,9 +70,26 @@ pub struct DirectoryRead<Q: PastRead> {
     query: Q,
     read: Read<Q>,
     /// How the directory was found, unless the call named it by its id.
-    way: Option<Way>,
+    path: Option<Followed>,
     /// While that is the obstacle.
     confirmation: Option<Confirmation>,
+    /// How long it had waited when that was over.
+    confirmed_after: Duration,
+}
+
+/// The path of a call. Its directories are in the read's scope.
+#[derive(Clone, Copy)]
+struct Followed {
+    hash: Option<PathHash>,
+    /// As in a [`Way`].
+    is_remembered: bool,
+}
+
+/// Calls that wait for most of this node's replica set, who are the voters of every shard here unless the sets are changing.
+/// Each read still draws its own conclusion from their answers, and has others asked if it needs them.
+pub struct HeldBatch {
+    confirmation: Confirmation,
+    is_ready: bool,
 }
 
 impl PortReads {
@@ -75,6 +101,7 @@ impl PortReads {
             present: Present::of(node),
             next_look: None,
             own_set: BTreeSet::new(),
+            paths: RecentPaths::new(node.index_filler.budget_bytes() / INDEX_BYTES_PER_PATH_BYTE),
             map_version: None,
         }
     }
@@ -83,19 +110,33 @@ impl PortReads {
         &self,
         role: &Role,
         query: Q,
-        way: Option<Way>,
-    ) -> Result<Option<DirectoryRead<Q>>, RpcError> {
+        path: Option<Followed>,
+        batch: Option<&HeldBatch>,
+    ) -> Result<DirectoryRead<Q>, RpcError> {
         let read = Read::begin(&self.node, role, self.present, &query, Waits::Never)?;
-        self.node.host.prefetch(read.shard.into());
-        Ok(Some(DirectoryRead { query, read, way, confirmation: None }))
+        let batch = batch.filter(|_| matches!(read.when, When::Latest { .. }));
+        let confirmation = batch.map(|it| it.confirmation.share());
+        Ok(DirectoryRead { query, read, path, confirmation, confirmed_after: Duration::ZERO })
     }
 
     fn begin_by_path<R: PathRead + PastRead<Value = R::Found>>(
-        &self,
+        &mut self,
         role: &Role,
         message: &[u8],
-        call: fn(DirectoryRead<R>) -> PortCall,
+        batch: Option<&HeldBatch>,
+        call: impl Fn(DirectoryRead<R>) -> PortCall,
     ) -> Result<Option<PortCall>, RpcError> {
+        let wire = WirePath::split(message);
+        let hash = wire.as_ref().map(|it| it.hash);
+        if let Some((path, rest)) = wire.and_then(|it| Some((self.paths.get(&it)?, it.rest)))
+            && let Ok(mut read) = codec::decode_message::<R>(rest)
+            && let Ok(latest) = latest_for_paths(self.present, read.scope().when)
+            && let Some(dir) = path.resolve(&read.scope().user, latest)
+        {
+            read.scope_mut().dir = dir;
+            let path = Followed { hash, is_remembered: true };
+            return Ok(Some(call(self.begin_read(role, read, Some(path), batch)?)));
+        }
         let ByPath::<R> { names, mut read } = decode_call(message)?;
         let way = match self.node.way_at_hand(role, self.present, &names, read.scope())? {
             Ok(way) => way,
@@ -107,14 +148,20 @@ impl PortReads {
         let Some(dir) = way.end(&self.node, names.len()) else {
             return Ok(Some(PortCall::DeadEnd(way)));
         };
+        // A path that was not known may well be of the long tail, and never come again.
+        let chain = way.is_remembered.then(|| self.node.paths.chain(&names)).flatten();
+        if let Some(chain) = chain.filter(|it| it.value.last().is_some_and(|it| it.id == dir.id)) {
+            self.paths.insert(&names, &chain.value, chain.time);
+        }
         read.scope_mut().dir = dir;
-        Ok(self.begin_read(role, read, Some(way))?.map(call))
+        let path = Followed { hash, is_remembered: way.is_remembered };
+        Ok(Some(call(self.begin_read(role, read, Some(path), batch)?)))
     }
 
     fn poll_read<Q: Indexed>(
         &mut self,
         role: &Role,
-        DirectoryRead { query, read, way, confirmation }: &mut DirectoryRead<Q>,
+        DirectoryRead { query, read, path, confirmation, confirmed_after }: &mut DirectoryRead<Q>,
         waited: Duration,
         reply: Reply<'_>,
     ) -> Result<Progress, RpcError> {
@@ -130,37 +177,32 @@ impl PortReads {
                     Confirming::Asking if waited < CONFIRMING_TIMEOUT => {
                         return Ok(Progress::Waiting);
                     }
-                    Confirming::Applying => {
-                        return Ok(self.look_again(waited < CONFIRMING_TIMEOUT));
-                    }
+                    Confirming::Applying => return Ok(self.look_again(waited, CONFIRMING_TIMEOUT)),
                     Confirming::Asking | Confirming::OutOfReach => {
                         return Ok(Progress::LeftToHandler);
                     }
                 }
-                *confirmation = None;
+                (*confirmation, *confirmed_after) = (None, waited);
             }
-            if let Some(Timed { time, value }) = read.step_by_index(&self.node, role, query)? {
-                break self.send_hit(
-                    role,
-                    query.scope(),
-                    way.take(),
-                    time,
-                    value.bytes(),
-                    reply,
-                )?;
+            if let Some(Timed { time, value: hit }) = read.step_by_index(&self.node, role, query)? {
+                path.and_then(|it| it.hash).inspect(|&hash| self.paths.handle_hit(hash, &hit));
+                let answer = Timed { time, value: hit.bytes() };
+                break self.send_hit(role, query.scope(), *path, answer, reply)?;
             }
             match read.step(&self.node, role, query)? {
                 Step::Ready(answer) => {
-                    break self.send(role, query.scope(), way.take(), answer, reply)?;
+                    break self.send(role, query.scope(), *path, answer, reply)?;
                 }
                 Step::NotYet(Obstacle::Unconfirmed) => {
                     *confirmation = Some(Confirmation::default())
                 }
                 Step::NotYet(Obstacle::Blocked(_)) => {
-                    return Ok(self.look_again(waited < BLOCKED_TIMEOUT));
+                    // A wait counts for less once its caller is crowded, and so can fall.
+                    *confirmed_after = waited.min(*confirmed_after);
+                    return Ok(self.look_again(waited - *confirmed_after, BLOCKED_TIMEOUT));
                 }
                 Step::NotYet(Obstacle::Locked) => {
-                    return Ok(self.look_again(waited < CONFIRMING_TIMEOUT));
+                    return Ok(self.look_again(waited, CONFIRMING_TIMEOUT));
                 }
                 Step::NotYet(_) => return Ok(Progress::LeftToHandler),
             }
@@ -174,17 +216,26 @@ impl PortReads {
     }
 
     fn send<T: Serialize>(
-        &self,
+        &mut self,
         role: &Role,
-        scope: &Scope,
-        way: Option<Way>,
+        Scope { dir, .. }: &Scope,
+        path: Option<Followed>,
         answer: Answer<T>,
         reply: Reply<'_>,
     ) -> Result<Progress, RpcError> {
-        Ok(match way {
-            Some(way) if way.is_outdated_by(&answer) => Progress::LeftToHandler,
-            Some(way) => reply.send(&Walked { dirs: way.dirs, answer: Some(answer) }),
-            None if self.node.user_in_doubt(role, scope.dir.id, &answer)?.is_some() => {
+        Ok(match path {
+            // The handler traces it anew.
+            Some(Followed { hash, is_remembered: true })
+                if matches!(answer.value, Err(FsError::StalePath)) =>
+            {
+                hash.inspect(|&hash| self.paths.remove(hash));
+                Progress::LeftToHandler
+            }
+            Some(_) => {
+                let dirs = Timed { time: dir.at, value: dir.via.clone() };
+                reply.send(&Walked { dirs, answer: Some(answer) })
+            }
+            None if self.node.user_in_doubt(role, dir.id, &answer)?.is_some() => {
                 Progress::LeftToHandler
             }
             None => reply.send(&answer),
@@ -195,17 +246,15 @@ impl PortReads {
     fn send_hit(
         &self,
         role: &Role,
-        scope: &Scope,
-        way: Option<Way>,
-        time: Time,
-        value: &[u8],
+        Scope { dir, .. }: &Scope,
+        path: Option<Followed>,
+        Timed { time, value }: Timed<&[u8]>,
         reply: Reply<'_>,
     ) -> Result<Progress, RpcError> {
-        let is_in_doubt =
-            || self.node.user_in_doubt(role, scope.dir.id, &Timed { time, value: Ok(()) });
-        Ok(match way {
-            Some(way) => reply.send_with_tail(&(way.dirs, Some(time)), value),
-            None if is_in_doubt()?.is_some() => Progress::LeftToHandler,
+        let in_doubt = || self.node.user_in_doubt(role, dir.id, &Timed { time, value: Ok(()) });
+        Ok(match path {
+            Some(_) => reply.send_with_tail(&(dir.at, &dir.via, Some(time)), value),
+            None if in_doubt()?.is_some() => Progress::LeftToHandler,
             None => reply.send_with_tail(&time, value),
         })
     }
@@ -219,19 +268,21 @@ impl PortReads {
     ) -> Progress {
         match self.node.try_read(file.home(), |it, state, _| it.files().layout(state, file)) {
             Ok(Some(Ok(Some(layout)))) => reply.send(&Ok::<_, FsError>(layout)),
-            Ok(None) => self.look_again(waited < CONFIRMING_TIMEOUT),
+            Ok(None) => self.look_again(waited, CONFIRMING_TIMEOUT),
             _ => Progress::LeftToHandler,
         }
     }
 
-    fn look_again(&mut self, has_time: bool) -> Progress {
-        self.next_look.get_or_insert(self.now + POLL_PERIOD);
-        if has_time { Progress::Waiting } else { Progress::LeftToHandler }
+    fn look_again(&mut self, waited: Duration, timeout: Duration) -> Progress {
+        let due = self.now + (waited / 4).clamp(POLL_PERIOD, MAX_POLL_PERIOD);
+        self.next_look = Some(self.next_look.map_or(due, |it| it.min(due)));
+        if waited < timeout { Progress::Waiting } else { Progress::LeftToHandler }
     }
 }
 
 impl FastPath for PortReads {
     type Call = PortCall;
+    type Batch = HeldBatch;
 
     fn handle_time(&mut self, now: Instant) -> News {
         (self.now, self.present) = (now, Present::of(&self.node));
@@ -240,8 +291,50 @@ impl FastPath for PortReads {
         let news = crate::writes::news(&self.node);
         if self.map_version.replace(news.map_version) != Some(news.map_version) {
             self.own_set = self.node.own_set().into_iter().collect();
+            self.paths.clear();
         }
         news
+    }
+
+    /// The first read of a round is never held. So a lone caller's is decoded while nothing else is to be done, and reads of the
+    /// past, which need no confirmation, wait for none unless they come among others.
+    fn holds(&self, method: Method) -> bool {
+        use Method::*;
+        matches!(method, LookupByPath | ListByPath | Lookup | List | StatDir)
+            && self.confirmer.is_about_to_ask()
+    }
+
+    fn begin_batch(&mut self) -> HeldBatch {
+        let mut batch = HeldBatch { confirmation: Confirmation::default(), is_ready: false };
+        self.poll_batch(&mut batch, Duration::ZERO);
+        batch
+    }
+
+    fn poll_batch(&mut self, batch: &mut HeldBatch, waited: Duration) -> bool {
+        batch.is_ready = batch.is_ready
+            || waited >= CONFIRMING_TIMEOUT
+            || self.confirmer.poll_majority(&self.own_set, &mut batch.confirmation)
+                != Confirming::Asking;
+        batch.is_ready
+    }
+
+    /// Each step asks for the memory that the next one reads.
+    fn prefetch(&self, calls: &[CallRef]) {
+        let [lookup, list] = [Method::LookupByPath, Method::ListByPath].map(|it| it as u8);
+        let (mut paths, mut found) = (SmallVec::<[_; 32]>::new(), SmallVec::<[_; 32]>::new());
+        for call in calls.iter().filter(|it| it.method == lookup || it.method == list) {
+            let path = WirePath::split(call.message).inspect(|it| self.paths.prefetch(it.hash));
+            paths.extend(path.map(|it| (it.hash, (call.method == lookup).then_some(it.rest))));
+        }
+        for &(hash, lookup) in &paths {
+            found.extend(self.paths.guess(hash).inspect(|&it| prefetch(it)).map(|it| (it, lookup)));
+        }
+        found.iter().for_each(|(path, _)| path.hint.prefetch());
+        let name_in = |message| Some(codec::decode_message::<Lookup>(message).ok()?.name);
+        Hint::prefetch_values(found.iter().map(|&(path, lookup)| {
+            self.node.host.prefetch(self.node.shards.of(path.dir()).into());
+            (&path.hint, lookup.and_then(name_in))
+        }));
     }
 
     fn begin(
@@ -249,14 +342,21 @@ impl FastPath for PortReads {
         role: &Role,
         method: Method,
         message: &[u8],
+        batch: Option<&HeldBatch>,
     ) -> Result<Option<PortCall>, RpcError> {
         use PortCall::*;
         Ok(match method {
-            Method::LookupByPath => self.begin_by_path(role, message, Lookup)?,
-            Method::ListByPath => self.begin_by_path(role, message, List)?,
-            Method::Lookup => self.begin_read(role, decode_call(message)?, None)?.map(Lookup),
-            Method::List => self.begin_read(role, decode_call(message)?, None)?.map(List),
-            Method::StatDir => self.begin_read(role, decode_call(message)?, None)?.map(StatDir),
+            Method::LookupByPath => self.begin_by_path(role, message, batch, Lookup)?,
+            Method::ListByPath => self.begin_by_path(role, message, batch, List)?,
+            Method::Lookup => {
+                Some(Lookup(self.begin_read(role, decode_call(message)?, None, batch)?))
+            }
+            Method::List => {
+                Some(List(self.begin_read(role, decode_call(message)?, None, batch)?))
+            }
+            Method::StatDir => {
+                Some(StatDir(self.begin_read(role, decode_call(message)?, None, batch)?))
+            }
             Method::GetLayout => Some(Layout(decode_call(message)?)),
             Method::Ask => Some(Ask(decode_call(message)?)),
             Method::GetMark => Some(GetMark),
@@ -279,14 +379,16 @@ impl FastPath for PortReads {
                 Ok(reply.send(&Walked::<()> { dirs: way.dirs.clone(), answer: None }))
             }
             PortCall::Layout(call) => Ok(self.poll_layout(call, waited, reply)),
-            PortCall::Untraced(method, message) => match self.begin(role, *method, message)? {
-                Some(PortCall::Untraced(..)) => Ok(self.look_again(waited < CONFIRMING_TIMEOUT)),
-                Some(begun) => {
-                    *call = begun;
-                    self.poll(role, call, waited, reply)
+            PortCall::Untraced(method, message) => {
+                match self.begin(role, *method, message, None)? {
+                    Some(PortCall::Untraced(..)) => Ok(self.look_again(waited, CONFIRMING_TIMEOUT)),
+                    Some(begun) => {
+                        *call = begun;
+                        self.poll(role, call, waited, reply)
+                    }
+                    None => Ok(Progress::LeftToHandler),
                 }
-                None => Ok(Progress::LeftToHandler),
-            },
+            }
             PortCall::Ask(ask) => Ok(reply.send(&self.node.host.answer_ask(*ask))),
             PortCall::GetMark => Ok(reply.send(&self.node.mark_for_peer(role)?)),
         }

@@ -162,6 +162,12 @@ impl Tickets {
         self.table.write().counts.retain(|_, count| *count > 0);
     }
 
+    /// Starts to load the keys of a batch of packets into the processor's cache, so that those waits overlap.
+    pub fn prefetch<'a>(&self, packets: impl Iterator<Item = &'a [u8]>) {
+        let (table, headers) = (self.table.read(), packets.filter_map(Header::read));
+        headers.filter_map(|it| table.by_id.get(&it.ticket)).for_each(Caller::prefetch);
+    }
+
     /// Decrypts a packet where it lies. Each packet is opened at most once.
     pub fn open<'a>(
         &self,
@@ -171,8 +177,7 @@ impl Tickets {
     ) -> Result<(Caller, Calls<'a>), Rejection> {
         let header = Header::read(packet).filter(|header| header.kind == PacketKind::Call);
         let header = header.ok_or(Rejection::Ignore)?;
-        let caller =
-            self.table.read().by_id.get(&header.ticket).inspect(|it| prefetch(&*it.0)).cloned();
+        let caller = self.table.read().by_id.get(&header.ticket).cloned();
         let is_good = |it: &Caller| {
             it.0.machine == machine_of(from) && now < it.0.expires && !self.is_revoked(it)
         };
@@ -225,6 +230,10 @@ impl Caller {
     /// The id of its ticket.
     pub fn ticket(&self) -> u64 {
         self.0.id
+    }
+
+    pub(crate) fn prefetch(&self) {
+        prefetch(&*self.0);
     }
 
     /// Notes that the call `id` is being served, and says whether it has been before.

@@ -203,6 +203,44 @@ fn reads_stay_prompt_where_learners_cannot_send_each_other_datagrams() {
     });
 }
 
+#[test]
+fn a_held_batch_at_a_node_that_is_cut_off_gets_no_stale_answer() {
+    for region in [EAST, WEST] {
+        let planted = (Bug::ShareEarlierAsk, "a stale read");
+        check_and_catch(planted, 0..2, with_learners(3), async |cluster| {
+            let node = cluster.world.pick(&cluster.nodes(region, NodeKind::Meta));
+            warm_caller(cluster, &node).await?;
+            let mut crowd =
+                try_join_all((0..10).map(|_| cluster.port_caller(&node, Role::Host))).await?;
+            let (writer, cut) =
+                (cluster.caller(region).await?, isolate(cluster, &node, Trouble::Cut));
+            let sides = Route::between(Side::of([&node.machine]), Side::of([&writer.machine]));
+            let writers_cut = cluster.world.afflict(sides, Trouble::Cut);
+            writer.insist("put /x 1").await?;
+            let reads = stat_together(&node, &mut crowd, "x").await;
+            if let Some(found) = reads.iter().flatten().next() {
+                return Err(Violation(format!("a stale read found {found:?}")));
+            }
+            [cut, writers_cut].into_iter().for_each(|it| cluster.world.mend(it));
+            Ok(())
+        });
+    }
+}
+
+/// The network spreads calls out, so these gather in the socket of a paused node.
+async fn stat_together(
+    node: &Node,
+    crowd: &mut [PortCaller],
+    entry: &str,
+) -> Vec<Result<Result<Found, FsError>, RpcError>> {
+    node.machine.set_paused(true);
+    let resume = async {
+        sleep(Duration::from_millis(10)).await;
+        node.machine.set_paused(false);
+    };
+    join(join_all(crowd.iter_mut().map(|caller| stat(caller, entry))), resume).await.0
+}
+
 fn with_learners(learners: usize) -> Shape {
     Shape { regions: 2, learners, ..Shape::default() }
 }
@@ -225,14 +263,7 @@ fn calls_that_arrive_together_share_an_ask_and_need_no_handler() {
                     .sum::<u64>()
             };
             let (asks_before, before) = (asks().await, counts(cluster, &nodes[0]).await);
-            // The network spreads the calls out, so they gather in the socket of a paused node.
-            nodes[0].machine.set_paused(true);
-            let resume = async {
-                sleep(Duration::from_millis(10)).await;
-                nodes[0].machine.set_paused(false);
-            };
-            let reads = join_all(crowd.iter_mut().map(|caller| stat(caller, "missing")));
-            for found in join(reads, resume).await.0 {
+            for found in stat_together(&nodes[0], &mut crowd, "missing").await {
                 assert_eq!(found, Ok(Err(FsError::NotFound)));
             }
             let (asks, after) = (asks().await - asks_before, counts(cluster, &nodes[0]).await);

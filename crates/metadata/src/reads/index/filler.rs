@@ -54,6 +54,10 @@ impl IndexFiller {
         IndexFiller { budget_bytes, total_bytes, requests, has_requests }
     }
 
+    pub fn budget_bytes(&self) -> usize {
+        self.budget_bytes
+    }
+
     pub(super) fn request(&self, dir: DirId) {
         if let Some(mut requests) = self.requests.try_lock().filter(|it| it.len() < MAX_REQUESTS) {
             requests.push(dir);

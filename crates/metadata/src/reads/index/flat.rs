@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use foldhash::fast::FixedState;
 use serde::Serialize;
+use tidewater_buffers::prefetch;
 use tidewater_namespace::shard::WholeDirectory;
 use tidewater_protocol::read::{Found, List, Listed, Lookup, Page, StatDir};
 use tidewater_protocol::{
@@ -30,6 +31,7 @@ const MAX_VALUE_BYTES: usize = 2048;
 
 const CELL_BYTES: usize = 4;
 const ENTRY_HEAD_BYTES: usize = 4;
+const USUAL_ENTRY_BYTES: usize = 128;
 const OFFSET_MASK: u32 = (1 << 24) - 1;
 
 /// What a directory takes beside its block: its fields, and its place in the table.
@@ -159,6 +161,26 @@ impl FlatDirectory {
     /// Whether it has been read since this was last asked.
     pub fn take_use(&self) -> bool {
         self.is_used.swap(false, Relaxed)
+    }
+
+    /// Returns the first cell that `name` could have.
+    pub fn prefetch_cell(&self, name: &Name) -> usize {
+        let cell = probe(name, self.mask).1.next().unwrap_or(0);
+        prefetch(&self.bytes[cell]);
+        cell
+    }
+
+    pub fn prefetch_entry(&self, cell: usize) {
+        match (cell_at(&self.bytes, cell) & OFFSET_MASK) as usize {
+            0 => prefetch(&self.bytes[self.missing as usize]),
+            at => prefetch(&self.bytes[at..self.bytes.len().min(at + USUAL_ENTRY_BYTES)]),
+        }
+    }
+
+    /// The processor itself sees that the rest will follow.
+    pub fn prefetch_page(&self) {
+        let page = &self.bytes[self.page as usize..];
+        prefetch(&page[..page.len().min(4 * USUAL_ENTRY_BYTES)]);
     }
 
     /// The guard of `name`, and where its value is. That is empty if it was too long.

@@ -9,11 +9,12 @@
 //! reads its rows. It leaves when one of them is written, in `watched`, before that lock is released. Debug builds also
 //! compare each hit with the rules, in `check`.
 //!
-//! `flat` is one directory, and `filler` chooses which are kept. See journal/flat-index.md.
+//! `flat` is one directory, `filler` chooses which are kept, and `hint` prefetches them. See journal/flat-index.md.
 
 mod check;
 mod filler;
 mod flat;
+mod hint;
 mod watched;
 
 use std::ops::Range;
@@ -30,6 +31,7 @@ use crate::node::Node;
 pub use filler::IndexFiller;
 use flat::FlatDirectory;
 pub use flat::Indexed;
+pub use hint::Hint;
 
 /// Each shard counts the misses of this many directories. So a directory is filled only if it misses twice before many others
 /// have, which one in the long tail of a large tree seldom does.

@@ -25,11 +25,15 @@ const CALLER_WORDS: usize = 128;
 /// A window that has lasted this long has had a rest in it, and says nothing of a crowd.
 const STALE_WINDOW: Duration = Duration::from_millis(100);
 
+/// A round receives no more once it has this many calls or packets, so that peers wait about a millisecond at most.
+/// A thread that is behind takes half as many, and so gets to sort sooner and more often.
+const ROUND_CALLS: usize = 192;
+
 /// A thread sorts once it has been behind for this long, which is a fifth of what a `stat` may take.
 const SORT_AFTER: Duration = Duration::from_millis(2);
 
 /// Work is counted in lookups. This many bytes of a reply take about as long as one.
-const REPLY_BYTES_PER_CALL: usize = 256;
+pub const REPLY_BYTES_PER_CALL: usize = 256;
 
 /// Beyond this much in one round a user's costly calls take turns in their handlers. A guess, of about 1 ms.
 const WORK_BEFORE_TURNS: usize = 512;
@@ -39,6 +43,8 @@ pub struct Intake {
     /// In this round, by the uid of a user's credential.
     work: HashMap<u32, usize>,
     behind_since: Option<Instant>,
+    /// When the last of the callers whom this thread has deferred is due back.
+    last_return: Instant,
     window: Window,
     is_crowd: bool,
     next_round: Instant,
@@ -62,6 +68,7 @@ impl Intake {
             calls_in_round: 0,
             work: HashMap::default(),
             behind_since: None,
+            last_return: now,
             window: Window::new(now),
             is_crowd: false,
             next_round: now,
@@ -73,12 +80,18 @@ impl Intake {
         Some(self.next_round).filter(|&next| now < next)
     }
 
-    pub fn is_crowd(&self) -> bool {
-        self.is_crowd
+    /// A flood is not over while its callers are away. They come back in bursts, which must not get ahead of other users.
+    pub fn handle_deferral(&mut self, until: Instant) {
+        self.last_return = self.last_return.max(until);
     }
 
     pub fn should_sort(&self, now: Instant) -> bool {
-        self.behind_since.is_some_and(|since| now - since >= SORT_AFTER)
+        now < self.last_return || self.behind_since.is_some_and(|since| now - since >= SORT_AFTER)
+    }
+
+    /// How many calls this round may take.
+    pub fn room(&self) -> usize {
+        if self.behind_since.is_some() { ROUND_CALLS / 2 } else { ROUND_CALLS }
     }
 
     pub fn calls_in_round(&self) -> usize {

@@ -5,11 +5,12 @@
 //! for their round.
 //!
 //! A `round` takes packets in and puts packets out, and is the same on a real `thread` and in a simulator's `task`.
-//! `intake` says when to receive, `backlog` whose turn it is and what to shed, `outgoing` gathers replies, and `peers` calls the ports of
+//! `intake` says when to receive, `backlog` whose turn it is and what to shed, `held` keeps batches until they are confirmed, `outgoing` gathers replies, and `peers` calls the ports of
 //! other nodes. See journal/read-port.md.
 
 mod backlog;
 mod handover;
+mod held;
 mod intake;
 mod outgoing;
 mod packets;
@@ -29,7 +30,7 @@ use parking_lot::Mutex;
 use tidewater_protocol::{Method, NodeId, Role, RpcError};
 use tokio::time::Instant;
 
-use crate::datagram::{DatagramSocket, News, Tickets};
+use crate::datagram::{CallRef, DatagramSocket, News, Tickets};
 use crate::{Env, Peer, Router, Task};
 use backlog::Backlog;
 pub use outgoing::Reply;
@@ -41,16 +42,32 @@ pub trait FastPath: Send + 'static {
     /// A decoded call, and how far it has come.
     type Call: Send;
 
+    /// How far the confirmation of a held batch has come.
+    type Batch: Send;
+
     /// Comes after each batch has been received and before any of its calls begins, and again before calls that wait are polled.
     /// Returns what the replies are to say of the server.
     fn handle_time(&mut self, now: Instant) -> News;
 
-    /// Takes on a call that `role` may make, or gives `None` to leave it to its handler.
+    /// Whether such a call would only wait for the peers' next answers if it began now, and so had better be held.
+    fn holds(&self, method: Method) -> bool;
+
+    /// Has the peers asked for the calls that have been held in this round.
+    fn begin_batch(&mut self) -> Self::Batch;
+
+    /// Whether its calls should begin. It must say so once the batch has `waited` long.
+    fn poll_batch(&mut self, batch: &mut Self::Batch, waited: Duration) -> bool;
+
+    /// Starts to load what these calls will touch into the processor's cache. They are about to begin, and may be garbage.
+    fn prefetch(&self, calls: &[CallRef]);
+
+    /// Takes on a call that `role` may make, or gives `None` to leave it to its handler. It may have been held in a `batch`.
     fn begin(
         &mut self,
         role: &Role,
         method: Method,
         message: &[u8],
+        batch: Option<&Self::Batch>,
     ) -> Result<Option<Self::Call>, RpcError>;
 
     /// Takes a call as far as it can go. It must give up on one that has `waited` long.
@@ -62,7 +79,7 @@ pub trait FastPath: Send + 'static {
         reply: Reply<'_>,
     ) -> Result<Progress, RpcError>;
 
-    /// When the calls that wait must be polled again, even if nothing arrives.
+    /// When the calls and batches that wait must be polled again, even if nothing arrives.
     fn deadline(&self) -> Instant;
 
     /// The next call to send to another node's port.
@@ -81,7 +98,7 @@ pub trait FastPath: Send + 'static {
 /// What came of [`FastPath::poll`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Progress {
-    /// It has been given a [`Reply`] of so many bytes.
+    /// It has been given a [`Reply`] that was as much work as encoding so many bytes.
     Answered(usize),
     /// Poll it again in the next round.
     Waiting,

@@ -1,11 +1,20 @@
 //! The replies of one round. Its buffers are used again, so a reply allocates nothing.
 
+use std::time::Duration;
+
 use serde::Serialize;
 use tidewater_protocol::codec;
 
 use super::Progress;
+use super::backlog::CROWDED_WAIT;
 use super::packets::Packets;
 use crate::datagram::{Caller, DatagramSocket, News, Replies, Source};
+
+/// This many bytes take about as long to copy, seal and send as one that has to be encoded first. A guess.
+const COPIED_BYTES_PER_ENCODED: usize = 4;
+
+/// In a crowd a call waits this many times as long before it is handed over, since handlers take their time from consensus.
+const CROWDED_TIMEOUT_FACTOR: u32 = 10;
 
 /// Who has made a call, and from where.
 #[derive(Clone)]
@@ -21,6 +30,16 @@ pub struct ReplyTo {
 }
 
 impl ReplyTo {
+    /// A long wait shows a crowd, wherever the queue is. A handler would only start the call afresh, at a higher cost.
+    pub fn handle_wait(&mut self, waited: Duration) {
+        self.is_crowded |= waited >= CROWDED_WAIT;
+    }
+
+    /// How much of a wait counts toward a timeout.
+    pub fn discount(&self, waited: Duration) -> Duration {
+        if self.is_crowded { waited / CROWDED_TIMEOUT_FACTOR } else { waited }
+    }
+
     pub fn is(&self, other: &ReplyTo) -> bool {
         self.source == other.source && self.caller.ticket() == other.caller.ticket()
     }
@@ -48,8 +67,8 @@ impl Reply<'_> {
         self.replies.reply(self.id, |bytes| {
             let start = bytes.len();
             codec::encode_message_into(head, bytes);
+            len = bytes.len() - start + tail.len() / COPIED_BYTES_PER_ENCODED;
             bytes.extend_from_slice(tail);
-            len = bytes.len() - start;
         });
         Progress::Answered(len)
     }
@@ -75,7 +94,9 @@ impl Outgoing {
     }
 
     pub fn send(&mut self, socket: &dyn DatagramSocket) {
-        socket.send_all(&Vec::from_iter(self.trains.iter()));
-        self.trains.clear();
+        if self.trains.iter().next().is_some() {
+            socket.send_all(&Vec::from_iter(self.trains.iter()));
+            self.trains.clear();
+        }
     }
 }

@@ -21,6 +21,12 @@ impl Packets {
         self.items.iter().map(|(other_end, range)| (*other_end, &self.bytes[range.clone()]))
     }
 
+    /// Shows `take` each item, to change as it likes, and empties the batch.
+    pub fn drain(&mut self, mut take: impl FnMut(&mut [u8], Source)) {
+        self.items.drain(..).for_each(|(other_end, range)| take(&mut self.bytes[range], other_end));
+        self.bytes.clear();
+    }
+
     pub fn clear(&mut self) {
         self.items.clear();
         self.bytes.clear();

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use tidewater_protocol::vitals::PortCounts;
@@ -11,10 +12,12 @@ use tidewater_protocol::{Method, PrimaryEpoch, RpcError, Serial};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::backlog::{CROWDED_WAIT, Verdict};
+use super::backlog::Verdict;
 use super::handover::{are_handlers_full, hand_over};
-use super::intake::Intake;
+use super::held::{Batch, HeldBatches};
+use super::intake::{Intake, REPLY_BYTES_PER_CALL};
 use super::outgoing::{Outgoing, ReplyTo};
+use super::packets::Packets;
 use super::peers::PeerPorts;
 use super::{FastPath, Progress, Shared};
 use crate::datagram::{
@@ -25,20 +28,21 @@ use crate::server::traffic::{Answered, Arrival};
 /// A socket that gives this many packets at once may have more.
 const FULL_BATCH_PACKETS: usize = 32;
 
-/// A round receives no more once it has this many calls or packets, so that peers wait about a millisecond at most.
-const ROUND_CALLS: usize = 96;
-
 /// A round that sorts receives up to this many packets, which takes about a millisecond too.
 const SORTED_PACKETS: usize = 512;
 
 /// A round sorts the rest of a batch that has more calls than this, as one can whose packets the kernel has joined.
+/// And it begins no further held batch once it has served so many.
 const MAX_ROUND_CALLS: usize = 512;
-
-/// In a crowd a call waits this many times as long before it is handed over, since handlers take their time from consensus.
-const CROWDED_TIMEOUT_FACTOR: u32 = 10;
 
 /// Further calls wait in their handlers, where each user has a budget. This is over 100 ms of a crowd's calls to one thread.
 const MAX_WAITING_CALLS: usize = 8192;
+
+/// The memory of this many held calls is asked for at once. More would push each other out of the nearest cache. A guess.
+const PREFETCHED_CALLS: usize = 16;
+
+/// A call that is left to its handler costs about this many lookups.
+const HANDOVER_WORK: usize = 10;
 
 /// Which of its two sockets a round wants packets from.
 #[derive(Clone, Copy)]
@@ -62,12 +66,17 @@ pub struct Round<F: FastPath> {
     intake: Intake,
     peers: PeerPorts,
     outgoing: Outgoing,
+    /// A batch that has been received and not yet opened.
+    received: Packets,
+    held: HeldBatches<F::Batch>,
     waiting: Vec<Waiting<F::Call>>,
     /// Those that have begun to wait in this round.
     arrivals: Vec<Waiting<F::Call>>,
     /// Whether packets go to the backlog, and those that are about to.
     is_sorting: bool,
     sorted: Vec<Queued>,
+    /// While they do, the work that users' calls have taken beyond that of a lookup each.
+    charges: Vec<(u32, u64)>,
     revoked: watch::Receiver<BTreeSet<Serial>>,
     /// The last reading of the clock.
     now: Instant,
@@ -113,10 +122,13 @@ impl<F: FastPath> Round<F> {
             intake,
             peers,
             outgoing,
+            received: Packets::default(),
+            held: HeldBatches::default(),
             waiting,
             arrivals,
             is_sorting: false,
             sorted: Vec::new(),
+            charges: Vec::new(),
             now,
             answered,
             counts,
@@ -136,19 +148,18 @@ impl<F: FastPath> Round<F> {
 
         let mut has_backlog = false;
         if self.intake.gathers_until(now).is_none() {
-            // What has been confirmed need not wait until a whole new batch is decoded.
-            if !self.waiting.is_empty() && self.intake.is_crowd() {
-                self.poll_waiting();
-                self.outgoing.send(&*self.shared.clients);
-            }
             has_backlog = self.take_calls(&mut receive);
+            self.held.close(self.now, || self.fast_path.begin_batch());
             self.intake.end_round(now, has_backlog);
         }
 
         // The peers work on the new batch's calls while the earlier batch is answered.
         self.call_peers();
-        if !self.waiting.is_empty() {
+        if !self.waiting.is_empty() || self.held.calls() > 0 {
+            self.tell_time();
+            self.drop_revoked();
             self.poll_waiting();
+            has_backlog |= self.serve_held();
             self.call_peers();
         }
         self.waiting.append(&mut self.arrivals);
@@ -157,7 +168,8 @@ impl<F: FastPath> Round<F> {
         self.counts.rounds = 1;
         self.shared.router.traffic.count(&mut self.answered);
         self.shared.router.traffic.count_at_port(std::mem::take(&mut self.counts));
-        let due = (!self.waiting.is_empty()).then(|| self.fast_path.deadline());
+        let due =
+            (!self.waiting.is_empty() || self.held.calls() > 0).then(|| self.fast_path.deadline());
         let gathering = self.intake.gathers_until(now);
         let until = has_backlog.then_some(now).or(gathering).or(due);
         Rest { until, wakes_for_clients: gathering.is_none(), has_backlog }
@@ -173,12 +185,11 @@ impl<F: FastPath> Round<F> {
             packets += batch;
             let has_enough = match self.is_sorting {
                 true => packets >= SORTED_PACKETS,
-                false => packets.max(self.intake.calls_in_round()) >= ROUND_CALLS,
+                false => packets.max(self.intake.calls_in_round()) >= self.intake.room(),
             };
             if batch < FULL_BATCH_PACKETS || has_enough {
                 break batch >= FULL_BATCH_PACKETS;
             }
-            self.call_peers();
         };
         (self.is_sorting && self.take_from_backlog()) || has_more
     }
@@ -189,9 +200,10 @@ impl<F: FastPath> Round<F> {
         self.sorted.drain(..).for_each(|packet| {
             backlog.push(packet.to.share, packet.came, packet.calls().count() as u32, packet)
         });
+        self.charges.drain(..).for_each(|(uid, work)| backlog.charge(uid, work));
         let (mut taken, mut calls) = (Vec::new(), self.intake.calls_in_round());
         self.now = Instant::now();
-        while calls < ROUND_CALLS
+        while calls < self.intake.room()
             && let Some((packet, verdict)) = backlog.pop(self.now)
         {
             calls += packet.calls().count().max(1);
@@ -206,9 +218,10 @@ impl<F: FastPath> Round<F> {
                 _ if self.shared.tickets.is_revoked(&packet.to.caller) => {}
                 Verdict::Serve { is_crowded } => {
                     let to = ReplyTo { is_crowded, ..packet.to.clone() };
-                    self.serve(&to, packet.calls(), packet.came);
+                    self.admit(to, packet.calls(), packet.came);
                 }
                 Verdict::Defer(pause) => {
+                    self.intake.handle_deferral(self.now + pause);
                     for call in packet.calls() {
                         self.outgoing.replies.defer(call.id, pause);
                         self.counts.deferred += 1;
@@ -221,18 +234,20 @@ impl<F: FastPath> Round<F> {
     }
 
     fn take_batch(&mut self, side: Side, receive: &mut impl FnMut(Side, Take) -> usize) -> usize {
-        let mut is_first = true;
-        receive(side, &mut |packet, source| {
+        let mut received = std::mem::take(&mut self.received);
+        let count = receive(side, &mut |packet, source| received.push(source, packet));
+        if count > 0 {
             // What the fast path learns of the present must be no older than any call of the batch.
-            if std::mem::take(&mut is_first) {
-                self.now = Instant::now();
-                self.tell_time();
-            }
-            match side {
-                Side::Clients => self.handle_client_packet(packet, source),
-                Side::Nodes => self.handle_node_packet(packet, source),
-            }
-        })
+            self.now = Instant::now();
+            self.tell_time();
+            self.shared.tickets.prefetch(received.iter().map(|it| it.1));
+        }
+        received.drain(|packet, source| match side {
+            Side::Clients => self.handle_client_packet(packet, source),
+            Side::Nodes => self.handle_node_packet(packet, source),
+        });
+        self.received = received;
+        count
     }
 
     fn tell_time(&mut self) {
@@ -269,8 +284,8 @@ impl<F: FastPath> Round<F> {
         let opened = self.open(packet, source).filter(|(to, _)| to.caller.role().node().is_some());
         let Some((to, calls)) = opened else { return };
         for call in calls {
-            match self.start(&to, call, false) {
-                Ok((Progress::Answered(_), _)) => {
+            match self.start(&to, call, false, None, &mut None) {
+                Ok(Progress::Answered(_)) => {
                     self.answered.push(Answered::new(self.arrival_of(call), None));
                 }
                 _ => self.outgoing.replies.decline(call.id),
@@ -283,14 +298,72 @@ impl<F: FastPath> Round<F> {
         let Some((to, calls)) = self.open(packet, source) else { return };
         self.is_sorting |= self.intake.calls_in_round() >= MAX_ROUND_CALLS;
         if !self.is_sorting {
-            return self.serve(&to, calls, self.now);
+            return self.admit(to, calls, self.now);
         }
         self.sorted.push(Queued { to, came: self.now, records: calls.records.to_vec() });
     }
 
-    fn serve(&mut self, to: &ReplyTo, calls: Calls<'_>, arrived: Instant) {
-        for call in calls {
+    /// Holds a packet whose turn has come, or else serves it now.
+    fn admit(&mut self, to: ReplyTo, calls: Calls<'_>, arrived: Instant) {
+        let (mut count, mut are_held) = (0, self.has_room());
+        for call in calls.clone() {
             self.intake.handle_call(to.caller.ticket(), to.uid);
+            count += 1;
+            are_held &= Method::from_number(call.method).is_some_and(|it| self.fast_path.holds(it));
+        }
+        match are_held && count > 0 {
+            true => self.held.push(to, arrived, &calls, count),
+            false => self.serve(&to, calls, arrived, None),
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.held.calls() + self.waiting.len() + self.arrivals.len() < MAX_WAITING_CALLS
+    }
+
+    /// Serves the batches that are ready. Says whether it has stopped early, so that the peers do not wait long.
+    fn serve_held(&mut self) -> bool {
+        let held_before = self.held.calls();
+        while held_before - self.held.calls() < MAX_ROUND_CALLS {
+            let Some(mut batch) = self
+                .held
+                .pop_if(|it| self.fast_path.poll_batch(&mut it.confirmation, self.now - it.began))
+            else {
+                return false;
+            };
+            let mut held = std::mem::take(&mut batch.held);
+            let mut rest = &mut held.packets[..];
+            while !rest.is_empty() {
+                let (mut calls, mut count) = (SmallVec::<[_; 2 * PREFETCHED_CALLS]>::new(), 0);
+                while count < rest.len() && calls.len() < PREFETCHED_CALLS {
+                    rest[count].to.caller.prefetch();
+                    calls.extend(rest[count].calls(&held.records));
+                    count += 1;
+                }
+                self.fast_path.prefetch(&calls);
+                for packet in rest.split_off_mut(..count).expect("it has that many") {
+                    packet.to.handle_wait(self.now - batch.began);
+                    self.serve(
+                        &packet.to,
+                        packet.calls(&held.records),
+                        packet.arrived,
+                        Some(&batch),
+                    );
+                }
+            }
+            self.held.recycle(held);
+        }
+        self.held.calls() > 0
+    }
+
+    fn serve(
+        &mut self,
+        to: &ReplyTo,
+        calls: Calls<'_>,
+        arrived: Instant,
+        batch: Option<&Batch<F::Batch>>,
+    ) {
+        for call in calls {
             if call.method == Method::Mutate as u8 && self.shared.router.write_rounds.is_some() {
                 match super::writes::take(&self.shared, to, call, arrived) {
                     Ok(()) => self.counts.writes += 1,
@@ -304,26 +377,27 @@ impl<F: FastPath> Round<F> {
                 continue;
             };
             let is_repeat = to.caller.is_repeat(call.id);
+            let mut begun = None;
             let started = match method.is_costly() && self.intake.has_had_its_share(to.uid) {
-                true => Ok((Progress::LeftToHandler, None)),
-                false => self.start(to, call, is_repeat),
+                true => Ok(Progress::LeftToHandler),
+                false => self.start(to, call, is_repeat, batch, &mut begun),
             };
-            let has_room = self.waiting.len() + self.arrivals.len() < MAX_WAITING_CALLS;
             let arrival = Arrival { is_repeat, arrived, ..self.arrival_of(call) };
             let CallRef { epoch, message, .. } = call;
             match started {
-                Ok((Progress::Waiting, Some(call))) if has_room => {
+                Ok(Progress::Waiting) if self.has_room() => {
+                    let call = begun.expect("only a call that has begun waits");
                     let (to, message) = (to.clone(), SmallVec::from_slice(message));
                     self.arrivals.push(Waiting {
                         call,
                         to,
                         arrival,
-                        began: self.now,
+                        began: batch.map_or(self.now, |it| it.began),
                         epoch,
                         message,
                     });
                 }
-                ended => self.finish(to, arrival, epoch, message, ended.map(|it| it.0)),
+                ended => self.finish(to, arrival, epoch, message, ended),
             }
         }
         self.outgoing.seal(to);
@@ -333,40 +407,47 @@ impl<F: FastPath> Round<F> {
         Arrival { id, method, arrived: self.now, is_repeat: false }
     }
 
+    /// The call is left in `begun`, in case it has to wait.
     fn start(
         &mut self,
         to: &ReplyTo,
         CallRef { id, method, message, .. }: CallRef,
         is_repeat: bool,
-    ) -> Result<(Progress, Option<F::Call>), RpcError> {
+        batch: Option<&Batch<F::Batch>>,
+        begun: &mut Option<F::Call>,
+    ) -> Result<Progress, RpcError> {
         let role = to.caller.role();
         // This comes first, so that a client's bytes never reach the decoders meant for nodes.
         let method = Method::from_number(method).filter(|method| method.allows(role));
         let method = method.ok_or(RpcError::Forbidden)?;
-        let Some(mut call) = self.fast_path.begin(role, method, message)? else {
-            return Ok((Progress::LeftToHandler, None));
-        };
-        let reply = self.outgoing.reply(to, id, is_repeat);
-        Ok((self.fast_path.poll(role, &mut call, Default::default(), reply)?, Some(call)))
+        *begun = self.fast_path.begin(role, method, message, batch.map(|it| &it.confirmation))?;
+        let Some(call) = begun else { return Ok(Progress::LeftToHandler) };
+        let waited = batch.map_or(Duration::ZERO, |it| to.discount(self.now - it.began));
+        self.fast_path.poll(role, call, waited, self.outgoing.reply(to, id, is_repeat))
+    }
+
+    /// A connection would have been closed, and its open calls with it.
+    fn drop_revoked(&mut self) {
+        if self.revoked.has_changed().unwrap_or(false) {
+            self.revoked.mark_unchanged();
+            let is_good = |to: &ReplyTo| !self.shared.tickets.is_revoked(&to.caller);
+            self.waiting.retain(|it| is_good(&it.to));
+            self.arrivals.retain(|it| is_good(&it.to));
+            self.held.retain(is_good);
+        }
     }
 
     fn poll_waiting(&mut self) {
-        self.tell_time();
         let mut waiting = std::mem::take(&mut self.waiting);
-        // A connection would have been closed, and its open calls with it.
-        if self.revoked.has_changed().unwrap_or(false) {
-            self.revoked.mark_unchanged();
-            waiting.retain(|it| !self.shared.tickets.is_revoked(&it.to.caller));
-        }
         // The calls of one packet lie together, and their replies share one too.
         let mut unsealed: Option<ReplyTo> = None;
         waiting.retain_mut(|Waiting { call, to, arrival, began, epoch, message }| {
             unsealed.take_if(|it| !it.is(to)).inspect(|it| self.outgoing.seal(it));
-            let (waited, reply) =
-                (self.now - *began, self.outgoing.reply(to, arrival.id, arrival.is_repeat));
-            // A long wait shows a crowd, wherever the queue is. A handler would only start the call afresh, at a higher cost.
-            to.is_crowded |= waited >= CROWDED_WAIT;
-            let waited = if to.is_crowded { waited / CROWDED_TIMEOUT_FACTOR } else { waited };
+            to.handle_wait(self.now - *began);
+            let (waited, reply) = (
+                to.discount(self.now - *began),
+                self.outgoing.reply(to, arrival.id, arrival.is_repeat),
+            );
             let is_costly = || Method::from_number(arrival.method).is_some_and(Method::is_costly);
             let polled = match self.intake.has_had_its_share(to.uid) && is_costly() {
                 true => Ok(Progress::LeftToHandler),
@@ -393,7 +474,10 @@ impl<F: FastPath> Round<F> {
         result: Result<Progress, RpcError>,
     ) {
         match &result {
-            Ok(Progress::Answered(bytes)) => self.intake.charge_reply(to.uid, *bytes),
+            Ok(Progress::Answered(bytes)) => {
+                self.intake.charge_reply(to.uid, *bytes);
+                self.charge(to, bytes / REPLY_BYTES_PER_CALL);
+            }
             Err(failure) => self.outgoing.replies.fail(arrival.id, failure),
             Ok(_) if are_handlers_full(&self.shared) => {
                 let pause = self.shared.backlog.lock().book_return(to.share, 1, self.now);
@@ -401,6 +485,7 @@ impl<F: FastPath> Round<F> {
                 return self.outgoing.replies.defer(arrival.id, pause);
             }
             Ok(Progress::Waiting | Progress::LeftToHandler) => {
+                self.charge(to, HANDOVER_WORK);
                 let news = News { is_crowded: to.is_crowded, ..self.outgoing.news };
                 match hand_over(&self.shared, to.clone(), arrival, epoch, message, news) {
                     Ok(()) => self.counts.handed_over += 1,
@@ -411,6 +496,12 @@ impl<F: FastPath> Round<F> {
         }
         self.counts.answered += 1;
         self.answered.push(Answered::new(arrival, result.as_ref().err()));
+    }
+
+    fn charge(&mut self, to: &ReplyTo, work: usize) {
+        if work > 0 && self.is_sorting {
+            self.charges.push((to.share, work as u64));
+        }
     }
 
     fn call_peers(&mut self) {
