@@ -3,7 +3,6 @@
 //! Files are numbered through the directories in turn. A directory's number is also its rank in the
 //! traffic, and its digits are its path.
 
-use std::fmt::Write;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -26,6 +25,9 @@ const FILES_PER_SIGNPOST: u64 = 512;
 
 /// A prime above any number of files, so multiplying by it shuffles them.
 const SHUFFLE: u128 = (1 << 61) - 1;
+
+/// The tail of a log-normal distribution would otherwise have more spans than a layout holds.
+const MAX_HOLLOW_BYTES: u64 = 100_000_000_000;
 
 /// The file that gets a workload's `hot_file` share. It has contents of the median size, if any has.
 const HOT_FILE: u64 = 0;
@@ -153,7 +155,8 @@ impl Tree {
         // The lowest digit comes first, so that the hottest directories are not siblings.
         let mut digits = directory;
         for _ in 0..levels {
-            write!(path, "/dir-{}", digits % self.fan_out).expect("a string takes any text");
+            path.push_str("/dir-");
+            push_decimal(&mut path, digits % self.fan_out);
             digits /= self.fan_out;
         }
         path
@@ -177,10 +180,16 @@ impl Tree {
         self.directory_path(self.directory_of(file)) + "/" + Tree::name(file).as_str()
     }
 
+    pub fn has_contents(&self, file: u64) -> bool {
+        file.is_multiple_of(self.stride()) && file / self.stride() < self.spec.files_with_contents
+    }
+
     pub fn mark(&self, file: u64) -> Mark {
         let (rank, count) = (file / self.stride(), self.spec.files_with_contents);
         let size = match self.spec.largest_file_bytes {
-            _ if !file.is_multiple_of(self.stride()) || rank >= count => 0,
+            _ if !self.has_contents(file) => {
+                self.spec.hollow_file_bytes.map_or(0, |it| it.nth(file).min(MAX_HOLLOW_BYTES))
+            }
             // The largest is the coldest, or a run would do little else than read it.
             Some(largest) if rank + 1 == count => largest,
             _ => self.nth_size(rank).max(1),
@@ -213,10 +222,22 @@ impl Tree {
     }
 }
 
+/// Several times quicker than `write!`.
+fn push_decimal(text: &mut String, number: u64) {
+    if number >= 10 {
+        push_decimal(text, number / 10);
+    }
+    text.push(char::from(b'0' + (number % 10) as u8));
+}
+
 /// A name that takes no allocation, since a listing is checked against hundreds.
 pub(crate) struct FileName([u8; 17]);
 
 impl FileName {
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     pub fn as_str(&self) -> &str {
         std::str::from_utf8(&self.0).expect("it is letters and digits")
     }

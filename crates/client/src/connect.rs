@@ -9,7 +9,7 @@ use futures::{FutureExt, TryFutureExt};
 use tidewater_net::{ClusterFile, Env, Peer, Peers, highest_of_majority};
 use tidewater_protocol::node::{FindMetadata, GetSetMark, Hello, Welcome};
 use tidewater_protocol::{
-    ClientId, ClusterMap, GroupId, Method, NodeId, NodeKind, Role, Time, User, codec,
+    ClientId, ClusterMap, GroupId, Method, NodeKind, Role, Time, User, codec,
 };
 use tokio::time::{Instant, timeout};
 
@@ -100,6 +100,7 @@ impl Client {
             detector,
             write_port: Default::default(),
             backoff: Default::default(),
+            hedges: Default::default(),
             abandoned: Default::default(),
             paths: Default::default(),
             snapshots: Default::default(),
@@ -156,7 +157,7 @@ impl Client {
         Ok(())
     }
 
-    /// Gets a ticket from the [standby](crate::standby) of each set that is read by datagram.
+    /// Gets a ticket from the *standby* of each set that is read by datagram: the second choice, where [hedges](crate::hedge) go.
     fn prepare_standbys(&self) -> impl Future<Output = ()> + use<> {
         let standbys = self.shared.routing.second_choices(self.peers());
         join_all(standbys.into_iter().map(|it| async move { it.prepare_datagrams().await }))
@@ -208,7 +209,7 @@ impl Client {
     /// Asks the next node in turn for the map and the time, while the caller goes on.
     pub(crate) fn refresh_aside(&self) {
         if self.shared.routing.claim_refresh() {
-            self.greet_aside(self.peers().metadata_at(&self.shared.routing.next_informant()), None);
+            self.greet_aside(self.peers().metadata_at(&self.shared.routing.next_informant()));
         }
     }
 
@@ -256,18 +257,14 @@ impl Client {
         welcome.into_iter().flat_map(|it| it.map).for_each(|map| self.take_map(map));
     }
 
-    /// Asks `peer` for the map and the time, while the caller goes on. If it is the node `shunned`,
-    /// this is only a probe, and an answer pardons it.
-    pub(crate) fn greet_aside(&self, peer: Peer, shunned: Option<NodeId>) {
+    /// Asks `peer` for the map and the time, while the caller goes on.
+    pub(crate) fn greet_aside(&self, peer: Peer) {
         let client = self.clone();
         self.env().spawn(async move {
             let asked = Instant::now();
             let retry = client.retry(Purpose::Read, deadline_after(client.timeout));
-            let Ok(welcome) = retry.attempt(&peer, &client.hello()).await else { return };
-            match shunned {
-                // What it knows of leaders may be as old as its trouble.
-                Some(node) => client.shared.routing.pardon(node),
-                None => client.learn(welcome, asked),
+            if let Ok(welcome) = retry.attempt(&peer, &client.hello()).await {
+                client.learn(welcome, asked);
             }
         });
     }

@@ -9,6 +9,7 @@ use tidewater_namespace::{Coordinator, Registry, Shard, coordinator, registry, s
 use tidewater_protocol::format::Level;
 use tidewater_protocol::{ClusterMap, GroupId, Time, codec};
 
+use crate::feed::Stamps;
 use crate::levels::{GroupLevel, Levels, Logged};
 use crate::reads::ShardIndex;
 
@@ -17,6 +18,7 @@ pub struct Machine {
     level: Arc<GroupLevel>,
     /// Only a shard's is used.
     pub index: ShardIndex,
+    stamps: Arc<Stamps>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are shards")]
@@ -37,6 +39,7 @@ impl Machine {
         group: GroupId,
         map: &ClusterMap,
         levels: &Levels,
+        stamps: Arc<Stamps>,
         state: &dyn State,
     ) -> Result<Machine, KvError> {
         let level = levels.of(group);
@@ -46,7 +49,8 @@ impl Machine {
             GroupId::Coordinator => Coordinator::load(map.shards, state).map(Kind::Coordinator),
             GroupId::Registry => Registry::load(map, state).map(Kind::Registry),
         };
-        Ok(Machine { kind: kind?, level, index: ShardIndex::default() })
+        stamps.raise_all();
+        Ok(Machine { kind: kind?, level, index: ShardIndex::default(), stamps })
     }
 }
 
@@ -66,7 +70,7 @@ impl tidewater_consensus::Machine for Machine {
                 let Logged { offset, command, raise_to } = decode(command)?;
                 // A rise to level 1 is in logs that an earlier release has applied, and must do only what it did there.
                 let leaves_first = raise_to > Level(1) && level.get() == Level::FIRST;
-                level.apply(&mut self.index.watch(state), raise_to, |state| {
+                level.apply(&mut self.index.watch(state, &self.stamps), raise_to, |state| {
                     if leaves_first {
                         it.begin_counting_links(state, *now)?;
                     }
@@ -90,7 +94,7 @@ impl tidewater_consensus::Machine for Machine {
 
     fn handle_term_jump(&mut self, state: &mut dyn State, time: Time) {
         if let Kind::Shard(it) = &mut self.kind {
-            it.handle_term_jump(&mut self.index.watch(state), time);
+            it.handle_term_jump(&mut self.index.watch(state, &self.stamps), time);
         }
     }
 

@@ -42,6 +42,7 @@ mod repeats;
 mod restored_loops;
 mod rounds;
 mod seeds;
+mod slow_nodes;
 mod slow_ways;
 mod spreading;
 mod starting;
@@ -51,6 +52,7 @@ mod timeouts;
 mod top;
 mod upgrades;
 mod versions;
+mod watching;
 mod write_port;
 
 use std::ops::{ControlFlow, Range};
