@@ -3,7 +3,7 @@
 //!
 //! It lets an idle group's time move on without an entry. The leader's own clock keeps the promise
 //! for its term. For later terms a majority *upholds* it: each of them is proven, is not beyond the
-//! leader's term, and has its clock past that time on its disk. Any later leader needs the vote of
+//! leader's term, and has its clock past that time on its disk (see `ceiling`). Any later leader needs the vote of
 //! one of them, and the envelope with that vote raises its clock.
 //!
 //! One change of members keeps that so, since the majorities before and after it meet. After two they
@@ -17,11 +17,14 @@
 //! visited. The judging goes by a table of [`Summary`]s, and is done only at the end of a turn, when
 //! every replica that has changed has put a new one there.
 
+mod ceiling;
 mod motions;
 
 use std::mem::take;
-use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{GroupId, NodeId, Time};
 
 use super::{Node, place_of};
@@ -30,6 +33,8 @@ use crate::group::Shared;
 use crate::layout::Seal;
 use crate::message::{Message, Position};
 use crate::replica::{Replica, Summary};
+pub use ceiling::CEILING_AHEAD;
+use ceiling::Ceiling;
 use motions::Motions;
 
 #[derive(Default)]
@@ -37,6 +42,7 @@ pub struct Seals {
     /// By the number of the group.
     rows: Vec<Option<Row>>,
     motions: Motions,
+    pub ceiling: Ceiling,
     /// The messages that wait for the end of the turn.
     inbox: Vec<(NodeId, Message)>,
     /// Whether a learner has heard a seal that the log's header lacks.
@@ -49,10 +55,9 @@ pub struct Seals {
 struct Row {
     group: GroupId,
     summary: Summary,
-    /// The latest seal that was heard. A learner writes it to its log first, since it shows only what it
-    /// would show again after a power cut.
+    /// The latest seal that was heard. It is shown once its index is applied.
     heard: Seal,
-    /// The latest that is written, or need not be. It is shown once its index is applied.
+    /// The latest that counts toward the safe time: a learner's must be in its log (see `replica/lasting.rs`).
     sure: Seal,
 }
 
@@ -79,6 +84,10 @@ impl Seals {
             .summary = summary;
         self.motions.note(group, &summary, replica.held_members());
         self.show(shared, group);
+    }
+
+    pub fn has_messages(&self) -> bool {
+        !self.inbox.is_empty()
     }
 
     pub fn has_unwritten(&self) -> bool {
@@ -108,20 +117,34 @@ impl Seals {
 
     /// Shows readers the latest seal if all entries before it are applied, and the safe time.
     fn show<M>(&mut self, shared: &Shared<M>, group: GroupId) {
-        let &mut Row { summary, sure, .. } = self.row(group).expect("it has been noted");
-        let shown = shared.group(group).expect("it has a replica");
-        let is_applied = sure.index <= summary.applied_index && summary.applied_index > 0;
-        let sealed = if is_applied { sure.time } else { Time::ZERO };
-        let before = Time(shown.sealed_ns.fetch_max(sealed.0, Release));
-        let log_time = summary.applied_time.max(sealed).max(before);
-        self.has_shown_seal |= sealed > before;
+        let &mut Row { summary, heard, sure, .. } = self.row(group).expect("it has been noted");
+        let (shown, lasting) = (shared.group(group).expect("it has a replica"), summary.lasting);
+        let time_by = |seal: Seal, index| {
+            if seal.index <= index && index > 0 { seal.time } else { Time::ZERO }
+        };
+        let sealed =
+            time_by(heard, summary.applied_index).max(time_by(sure, summary.applied_index));
+        let log_time = lasting.time.max(time_by(sure, lasting.index));
+        let (is_sealed_anew, before) =
+            (raise(&shown.sealed_ns, sealed) < sealed, raise(&shown.lasting_ns, log_time));
+        // A voter's readers go by no lasting time.
+        self.has_shown_seal |= is_sealed_anew || (before < log_time && !summary.is_voter);
         self.has_shown_safe_time |=
-            shared.set_safe_time(group, log_time.min(summary.safe_time_limit));
+            shared.set_safe_time(group, log_time.max(before).min(lasting.safe_time_limit));
     }
 
     fn row(&mut self, group: GroupId) -> Option<&mut Row> {
         self.rows.get_mut(group.number() as usize)?.as_mut()
     }
+}
+
+/// Returns what it was. Only the driver writes it, and readers keep their copy of its cache line unless it changes.
+fn raise(shown: &AtomicU64, time: Time) -> Time {
+    let before = Time(shown.load(Relaxed));
+    if time > before {
+        shown.store(time.0, Release);
+    }
+    before
 }
 
 impl<M: Machine> Node<M> {
@@ -184,7 +207,11 @@ impl<M: Machine> Node<M> {
         if let Some(&(first, _)) = terms.first() {
             self.cx.shared.clock.observe(time.next());
             let uphold = Message::CloseTimeAck { time, terms };
-            self.cx.after_clock_is_written.push((from, first, uphold));
+            match self.seals.ceiling.admit(time) {
+                false => self.cx.after_clock_is_written.push((from, first, uphold)),
+                true if from == self.cx.me => self.seals.handle_message(from, uphold),
+                true => self.cx.links.send(from, first, uphold),
+            }
         }
     }
 
@@ -203,9 +230,12 @@ impl<M: Machine> Node<M> {
             if has_entries && time > row.heard.time {
                 let seal = Seal { index: entry.index, time };
                 row.heard = seal;
-                match row.summary.is_voter {
+                match row.summary.is_voter || planted::is(Bug::CountUnsyncedEntries) {
                     true => self.seals.trust(&self.cx.shared, group, seal),
-                    false => self.seals.has_unwritten = true,
+                    false => {
+                        self.seals.has_unwritten = true;
+                        self.seals.show(&self.cx.shared, group);
+                    }
                 }
             }
         }
