@@ -29,6 +29,8 @@ pub struct Health {
     pub status: ClusterStatus,
     /// The worst first.
     pub troubles: Vec<Trouble>,
+    /// For each region, how fast it has copied from the others in the last ten seconds. Only an admin is told.
+    pub copy_bytes_per_s: Vec<Option<u64>>,
 }
 
 /// Asks every node. What a change of leader shows for a moment is asked about again, for up to three seconds.
@@ -40,7 +42,12 @@ pub async fn examine(client: &Client) -> Result<Health> {
         if (are_all_led || began.elapsed() >= HAND_OVER_TIME)
             && (!troubles::may_pass(&status) || began.elapsed() >= SETTLING_TIME)
         {
-            return Ok(Health { troubles: troubles::find(&status, &storage), status });
+            let copy_bytes_per_s = storage.iter().map(|it| it.copy_bytes_per_s).collect();
+            return Ok(Health {
+                troubles: troubles::find(&status, &storage),
+                status,
+                copy_bytes_per_s,
+            });
         }
         sleep(HAND_OVER_TIME / 10).await;
     }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{
@@ -19,9 +20,9 @@ use tidewater_protocol::block::{
 use tidewater_protocol::volume::{DiskAt, Geometry, Site};
 use tidewater_protocol::{NodeId, RegionId};
 use tidewater_storage::Urgency;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::courier::Trip;
+use crate::courier::{HOLDING_AGES, Trip};
 use crate::worker::Maintenance;
 
 /// A reader who has joined a trip waits no longer than this for its batch, which one slow disk can hold up.
@@ -49,6 +50,7 @@ struct Item {
 
 struct Batch<'a> {
     worker: &'a Maintenance,
+    origin: RegionId,
     members: Vec<Member>,
 }
 
@@ -61,7 +63,7 @@ pub async fn copy_batch(
     let members: Vec<_> =
         spans.into_iter().filter_map(|id| Member::admit(worker, id, origin)).collect();
     let mut trips: BTreeMap<_, _> = members.iter().map(|it| (it.id, it.trip.clone())).collect();
-    let mut copying = pin!(Batch { worker, members }.copy());
+    let mut copying = pin!(Batch { worker, origin, members }.copy());
     let whole = loop {
         if let Ok(whole) = timeout(READER_TIMEOUT, &mut copying).await {
             break whole;
@@ -102,14 +104,13 @@ impl Member {
 
 impl Batch<'_> {
     async fn copy(mut self) -> Vec<SpanId> {
-        // The turn comes first, so that what the disks say is fresh when it is acted on.
         let bytes = self.members.iter().map(|member| member.id.len).sum();
         let _turn = self.worker.courier.batch_turn(bytes).await;
-        self.look().await;
-        for member in &mut self.members {
-            // What the local disks can complete among themselves must not cross the link again.
-            member.has_dropped_out |=
-                (1..member.here.holders().count()).contains(&member.lacking.len());
+        self.look_before().await;
+        let queued = Instant::now();
+        self.wait_for_link().await;
+        if queued.elapsed() > HOLDING_AGES {
+            self.look_before().await;
         }
         let spans = self.read().await;
         self.store(&spans).await;
@@ -123,6 +124,28 @@ impl Batch<'_> {
             self.worker.courier.arrivals.note(born);
         }
         whole
+    }
+
+    async fn look_before(&mut self) {
+        self.look().await;
+        for member in &mut self.members {
+            // What the local disks can complete among themselves must not cross the link again.
+            member.has_dropped_out |=
+                (1..member.here.holders().count()).contains(&member.lacking.len());
+        }
+    }
+
+    /// A batch whose source has fallen silent goes on, to fail at once.
+    async fn wait_for_link(&self) {
+        let needed =
+            || self.members.iter().filter(|it| !it.has_dropped_out && !it.lacking.is_empty());
+        let Some(&(_, source)) =
+            needed().next().map(|it| it.sources(self.worker)).unwrap_or_default().first()
+        else {
+            return;
+        };
+        let turn = self.worker.link_turn(self.origin, needed().map(|it| it.id.len as usize).sum());
+        _ = self.worker.while_heard(source.node, turn.map(Ok)).await;
     }
 
     /// Finds out which blocks the local disks lack.
@@ -167,6 +190,7 @@ impl Batch<'_> {
             let read = worker.ask_for_many(node, call, Bytes::new());
             let reply = worker.courier.sources.queue(node, bytes, read).await;
             let (outcomes, mut payload) = reply.unwrap_or_default();
+            worker.courier.arrivals.count(payload.len() as u64);
             let cut = |(outcome, item): (Result<(), _>, Item)| {
                 outcome.map(|()| payload.split_to(payload.len().min(item.block.span.block_bytes())))
             };

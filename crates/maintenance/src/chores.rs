@@ -113,15 +113,18 @@ impl Grouping {
     }
 
     /// How many chores from the end of `group` make one batch.
-    fn batch_len(self, group: &[Begun]) -> usize {
+    fn batch_len(self, worker: &Maintenance, group: &[Begun]) -> usize {
         let (last, mut bytes) = (group.iter().rev().take(MAX_BATCH_BLOCKS), 0);
-        let fits = |begun: &&Begun| {
-            bytes += begun.chore.layout.size();
-            bytes <= BATCH_BYTES as u64
-        };
         match self {
             Grouping::Erasures => last.count(),
-            Grouping::ShortCopies(_) => last.take_while(fits).count(),
+            Grouping::ShortCopies(origin) => {
+                let most = worker.link_from(origin).batch_bytes().unwrap_or(BATCH_BYTES);
+                let fits = |begun: &&Begun| {
+                    bytes += begun.chore.layout.size();
+                    bytes <= most.clamp(SHORT_SPAN_BYTES as usize, BATCH_BYTES) as u64
+                };
+                last.take_while(fits).count()
+            }
             Grouping::Alone => 1,
         }
     }
@@ -422,8 +425,10 @@ impl Follower {
             for mut part in self.split_by_source(grouping, group) {
                 part.sort_by_key(|begun| Reverse(begun.chore.since));
                 while !part.is_empty() {
-                    batches
-                        .push((grouping, part.split_off(part.len() - grouping.batch_len(&part))));
+                    batches.push((
+                        grouping,
+                        part.split_off(part.len() - grouping.batch_len(&self.worker, &part)),
+                    ));
                 }
             }
         }
@@ -439,8 +444,8 @@ impl Follower {
     /// In a backlog each batch reads from one node. On a full link TCP starves some connections, and batches that
     /// each waited for all of them would leave the link idle.
     fn split_by_source(&self, grouping: Grouping, group: Vec<Begun>) -> Vec<Vec<Begun>> {
-        let is_backlog =
-            grouping.batch_len(&group) < group.len() || self.worker.courier.sources.is_any_long();
+        let is_backlog = grouping.batch_len(&self.worker, &group) < group.len()
+            || self.worker.courier.sources.is_any_long();
         let (Grouping::ShortCopies(origin), true) = (grouping, is_backlog) else {
             return vec![group];
         };

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_client::{Client, Settings};
 use tidewater_net::{Env, Server, Task, Traffic, serve};
+use tidewater_protocol::fetch::GetCopyRate;
 use tidewater_protocol::format::TooOld;
 use tidewater_protocol::generation::IsChecked;
 use tidewater_protocol::node::FindMetadata;
@@ -93,6 +94,15 @@ impl StorageNode {
         });
         router.on(&started, async |started, _, tidewater_protocol::upkeep::LastCopied(born_by)| {
             Ok(started.get().and_then(|worker| worker.courier.arrivals.last(born_by)))
+        });
+        router.on(&started, async |started, _, call| {
+            Ok(started.get().ok_or(RpcError::Unreachable)?.fill_block(call).await)
+        });
+        router.on(&started, async |started, _, call| {
+            started.get().ok_or(RpcError::Unreachable)?.sift_records(call).await
+        });
+        router.on(&started, async |started, _, GetCopyRate| {
+            Ok(started.get().map_or(0, |worker| worker.courier.arrivals.bytes_per_s()))
         });
         router.on(&started, |started, _, IsChecked(disk)| async move {
             Ok(Ok(started.get().is_some_and(|worker| worker.progress_of(disk).is_checked())))

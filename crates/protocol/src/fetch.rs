@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::block::{BlockId, BlockServiceError, SpanId};
+use crate::block::{BlockId, BlockServiceError, ConfirmBlock, SpanId};
 use crate::{ClusterMap, NodeId, NodeKind, RegionId, call};
 
 /// Has a span stored on every disk of its volume in the answering node's region, from wherever it
@@ -23,6 +23,24 @@ pub struct CopySpan {
     pub origin: RegionId,
 }
 call!(CopySpan => Result<(), BlockServiceError>);
+
+/// Asks `node` whether its disk holds a block, and perhaps has it get the block first. Any other node passes the call on
+/// to that one, or says [`BlockServiceError::OutOfReach`]. [`BlockServiceError::Pending`] means that it should be asked again.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FillBlock {
+    /// The disk's node.
+    pub node: NodeId,
+    /// The disk, the block and the epoch.
+    pub confirm: ConfirmBlock,
+    /// The region that the block's file was written in, if a block that is missing is to be got from abroad.
+    pub from: Option<RegionId>,
+}
+call!(FillBlock => Result<(), BlockServiceError>);
+
+/// Asks a storage node how many bytes a second it has lately brought into its region.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetCopyRate;
+call!(GetCopyRate => u64);
 
 /// Up to this length, asking for a span costs more than moving its bytes.
 pub const SHORT_SPAN_BYTES: u32 = 256 << 10;

@@ -164,3 +164,27 @@ pub struct RecordPage {
     /// Where the next page begins, if there is one.
     pub next: Option<FileId>,
 }
+
+/// Has a storage node go through a shard's records for some seconds, and name the spans of suspect volumes that it does
+/// not find on all of their disks in its region. It changes nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiftRecords {
+    /// Where to begin.
+    pub records: ListRecords,
+    /// The [`RecordPage::copied_late`] with which the audit of the shard began.
+    pub copied_late: Time,
+    /// Each suspect volume, with its [`Suspicion::born_from`].
+    pub born_from: BTreeMap<VolumeId, Option<Time>>,
+    /// The version of the registry's volumes that the node must have reached.
+    pub volumes_version: u64,
+}
+call!(SiftRecords => Sifted);
+
+/// The reply to [`SiftRecords`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sifted {
+    /// The spans that need a closer look, each with the region that its file was written in.
+    pub spans: Vec<(SpanId, RegionId)>,
+    /// Where to go on, if there are more records.
+    pub next: Option<FileId>,
+}

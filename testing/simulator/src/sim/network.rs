@@ -29,6 +29,8 @@ pub struct Network {
     troubles: Mutex<BTreeMap<TroubleId, (Route, Trouble)>>,
     /// Until when each machine's narrow link is taken, by the machine's index.
     taken_until: Mutex<BTreeMap<usize, Instant>>,
+    /// Until when the capped link from one region to another is taken.
+    capped_until: Mutex<BTreeMap<(RegionId, RegionId), Instant>>,
     /// Until when each machine is busy with its queue, if it is crowded.
     queued_until: Mutex<BTreeMap<usize, Instant>>,
     changed: Notify,
@@ -66,6 +68,11 @@ pub enum Trouble {
     Stall(f64),
     /// Each machine sends only this much, which its connections share.
     Narrow {
+        /// The rate.
+        bytes_per_s: u32,
+    },
+    /// All connections from one region to another share this rate, in one queue that drops nothing.
+    Capped {
         /// The rate.
         bytes_per_s: u32,
     },
@@ -123,6 +130,19 @@ impl Network {
         let until = taken_until.entry(from.index()).or_insert(now);
         *until = now.max(*until) + time;
         *until
+    }
+
+    /// Queues what takes that `time` on the capped link between two machines' regions, and says how long until it has left.
+    pub(super) fn take_capped_link(
+        &self,
+        from: &Machine,
+        to: &Machine,
+        time: Duration,
+    ) -> Duration {
+        let (mut capped_until, now) = (self.capped_until.lock(), Instant::now());
+        let until = capped_until.entry((from.region(), to.region())).or_insert(now);
+        *until = now.max(*until) + time;
+        *until - now
     }
 
     /// Waits until a batch has found room in the queue of a crowded machine, and says how long it is in it.
