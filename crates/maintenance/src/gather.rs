@@ -18,6 +18,7 @@ use tidewater_protocol::fetch::SHORT_SPAN_BYTES;
 use tokio::time::Instant;
 
 use crate::calls::Lane;
+use crate::long_link::Onlookers;
 use crate::worker::{Maintenance, TaskError};
 
 /// How long a reader is held up by a disk that hangs, before its span is read without that. A guess.
@@ -50,10 +51,17 @@ impl Maintenance {
         if geometry != id.geometry {
             return Err(BlockServiceError::Invalid.into());
         }
-        let ((io, progress), reader_waits) = (self.io(lane).watched(), reader_waits.shared());
+        let ((io, progress), reader_waits) = (self.io(lane).watched(), &reader_waits.shared());
         let (io, progress) = (&io.watched_by(watcher), &progress);
         let read = |(index, at)| async move {
-            (index, at, self.read_through(io, at, id.block(index)).await)
+            let block = id.block(index);
+            let data = if from == self.region {
+                self.read_through(io, at, block).await.map(|it| it.data().clone())
+            } else {
+                let onlookers = Onlookers { reader_waits: reader_waits.clone(), watcher, progress };
+                Box::pin(self.read_abroad(io, (from, at), block, onlookers)).await
+            };
+            (index, at, data)
         };
         let standstill = || async {
             reader_waits.clone().await;
@@ -61,20 +69,23 @@ impl Maintenance {
             let timeout = if is_short { SHORT_BLOCK_TIMEOUT } else { DISK_TIMEOUT };
             progress.wait(Instant::now() + timeout, timeout, pending::<()>()).await
         };
-        let mut untried = site.holders();
+        let mut untried = Vec::from_iter(site.holders()).into_iter();
         let mut reads: FuturesUnordered<_> =
             untried.by_ref().take(geometry.data()).map(read).collect();
         let (mut known, mut faulty) = (vec![None; geometry.width()], Vec::new());
         let mut has_heard_all = true;
         while !reads.is_empty() && known.iter().flatten().count() < geometry.data() {
+            // If more stand still than other blocks could make up for, it is the link or the region that does.
+            let can_do_without_rest =
+                known.iter().flatten().count() + untried.len() >= geometry.data();
             let answer = tokio::select! {
                 biased;
                 answer = reads.next() => answer,
-                _ = standstill() => None,
+                _ = standstill(), if can_do_without_rest => None,
             };
             match answer {
-                Some((index, _, Ok(block))) if known[index].is_none() => {
-                    known[index] = Some(block.data().clone());
+                Some((index, _, Ok(data))) if known[index].is_none() => {
+                    known[index] = Some(data);
                     continue;
                 }
                 Some((
@@ -100,7 +111,7 @@ impl Maintenance {
             Err(TaskError::BeyondRepair) => {
                 let unread = site.holders().filter(|&(index, _)| known[index].is_none());
                 for (index, _, block) in join_all(unread.map(read)).await {
-                    known[index] = block.ok().map(|it| it.data().clone()).or(known[index].take());
+                    known[index] = block.ok().or(known[index].take());
                 }
                 let decoding = move || decode_despite_errors(id, &known);
                 let span = self.background.compute(id.len as usize, decoding).await;

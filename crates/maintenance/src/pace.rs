@@ -10,13 +10,14 @@
 //! nodes too. So work on one does not rest for longer when it has been made to wait.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_protocol::DiskId;
 use tidewater_protocol::block::SpanId;
+use tidewater_protocol::{ClusterMap, DiskId, NodeKind, RegionId};
 use tidewater_storage::{Storage, disk_time};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -47,7 +48,17 @@ const MAX_REST: Duration = Duration::from_secs(1);
 /// want little of that disk. That is 27 MB/s, for which ten times as much crosses the node's link. A guess.
 const SPINNING_PARTS: u32 = 4;
 
+/// How many spans a region's sweeps and scrubs ask about in a second, and the least and the most for one node. The target's
+/// new files and scrubs come to 205,000 a second, and each costs a metadata node about one read of its disk.
+const QUESTIONS_PER_S: u32 = 500_000;
+const QUESTIONS_OF_A_NODE_PER_S: RangeInclusive<u32> = 400..=10_000;
+
+/// A node that has not asked for so long may make up for it.
+const QUESTIONS_SAVED_UP: Duration = Duration::from_secs(1);
+
 pub struct Throttle {
+    /// When the questions so far will have been paid for.
+    asked_until: Mutex<Instant>,
     storage: Arc<Storage>,
     disks_spin: AtomicBool,
     memory: Semaphore,
@@ -61,6 +72,7 @@ impl Throttle {
         let disks = storage.disks().len();
         Throttle {
             storage,
+            asked_until: Mutex::new(Instant::now()),
             disks_spin: false.into(),
             memory: Semaphore::new(MEMORY_BYTES as usize * disks.clamp(1, MAX_MEMORIES)),
             yielding: Mutex::default(),
@@ -79,6 +91,21 @@ impl Throttle {
 
     fn has_users(&self) -> bool {
         self.users.lock().1.is_some_and(|last| last.elapsed() < USERS_LINGER)
+    }
+
+    /// Waits until a sweep or a scrub in `region` may ask the shards about so many `spans`.
+    pub async fn ask_about(&self, spans: usize, map: &ClusterMap, region: RegionId) {
+        let (least, most) = QUESTIONS_OF_A_NODE_PER_S.into_inner();
+        let nodes = map.nodes_in(region, NodeKind::Storage).count().max(1) as u32;
+        let time = Duration::from_secs(spans as u64) / (QUESTIONS_PER_S / nodes).clamp(least, most);
+        let wait = {
+            let (now, mut until) = (Instant::now(), self.asked_until.lock());
+            *until = now.max(*until) + time;
+            (*until - now).saturating_sub(QUESTIONS_SAVED_UP)
+        };
+        if !wait.is_zero() {
+            sleep(wait).await;
+        }
     }
 
     /// Runs `work` on a span when there is memory for it, whatever the users are doing.

@@ -58,6 +58,11 @@ pub struct SpanId {
 }
 
 impl SpanId {
+    /// Whether it is the span that `layout` has in its place.
+    pub fn is_in(self, layout: &crate::Layout) -> bool {
+        layout.spans.get(self.number as usize) == Some(&self.span())
+    }
+
     /// The span at place `number` in a file's layout, whose volume has that geometry.
     pub fn new(file: FileId, number: usize, span: Span, geometry: Geometry) -> SpanId {
         let Span { volume, len, crc, digest } = span;
@@ -247,8 +252,20 @@ call!(TryReadBlock => Result<Bytes, BlockServiceError>);
 pub struct ReadBehindUsers(pub ReadBlock);
 call!(ReadBehindUsers => Result<Bytes, BlockServiceError>);
 
+/// Has a node check its own block against the span's digest, and send none of it. The reply is the CRC32C of the span's bytes
+/// in that block, or nothing if the block matches its checksums but is not what the digest and the span's length allow.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerifyBlock {
+    /// The disk.
+    pub disk: DiskId,
+    /// The block.
+    pub block: BlockId,
+}
+call!(VerifyBlock => Result<Option<u32>, BlockServiceError>);
+
 /// Reads pages of a crowded block from the memory of one of its [`lenders`](crate::fetch::lenders),
-/// which replies as to a [`ReadBlock`]. Its refusal says nothing of the block's disk.
+/// which replies as to a [`ReadBlock`]. Its refusal says nothing of the block's disk. A node that is bringing the span
+/// from another region answers as to a [`FetchBlock`], but none sets out for this call.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BorrowBlock {
     /// The block.
@@ -270,6 +287,8 @@ pub struct FetchBlock {
     pub block: BlockId,
     /// Which pages.
     pub pages: Range<u32>,
+    /// Whether the answer may be [`BlockServiceError::Crowded`], as to a [`TryReadBlock`].
+    pub unless_crowded: bool,
 }
 call!(FetchBlock => Result<Bytes, BlockServiceError>);
 

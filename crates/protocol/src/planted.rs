@@ -22,6 +22,8 @@ pub enum Bug {
     RunWriteFromEachPacket,
     /// A client takes a write whose datagram is not answered for one that has not run.
     TakeSilenceForRefusal,
+    /// The calls of a held batch go by the ask before that of their batch.
+    ShareEarlierAsk,
     /// A directory stays in the flat index although one of its rows is written.
     KeepChangedDirectory,
     /// A repeated request is run again.
@@ -58,6 +60,8 @@ pub enum Bug {
     IgnoreRegionAhead,
     /// Calls between voters carry no clock, so an entry can be dated before its cause.
     CallWithoutClock,
+    /// A learner counts entries and seals toward the tide mark that its log has not synced.
+    CountUnsyncedEntries,
     /// A learner stores what its region's tide mark has not passed.
     FlushPastMark,
     /// The tide mark waits for the shards alone.

@@ -16,6 +16,7 @@ mod unsaved;
 mod witness;
 
 pub use arm::disk_time;
+pub use crowds::Crowds;
 pub use node::{DiskConfig, StartError, Storage, Urgency};
 pub use tidewater_blocks::REVOKED_FILE;
 pub use unsaved::UnsavedBlocks;

@@ -18,6 +18,10 @@ use crate::options::Options;
 use crate::output::{self, count, or_dash};
 use crate::times::in_words;
 
+/// A backlog is mentioned from this size and time on. Copies are logged up to three seconds after they are made.
+const NOTABLE_BACKLOG: ByteSize = ByteSize::mib(64);
+const NOTABLE_BACKLOG_TIME: Duration = Duration::from_secs(10);
+
 /// Say whether all is well, and if not, what is wrong and what to do about it
 ///
 /// The verdict is OK, DEGRADED (calls are served, with less to spare) or FAILING (some are not).
@@ -61,6 +65,9 @@ struct Region<'a> {
     primary: bool,
     lag_ms: Option<u128>,
     backlog_bytes: u64,
+    copy_bytes_per_s: Option<u64>,
+    /// How long that backlog takes at that rate.
+    backlog_s: Option<u64>,
     degraded_volumes: Option<u32>,
     unreadable_volumes: Option<u32>,
     suspect_volumes: Option<u32>,
@@ -96,9 +103,9 @@ impl Status {
         let map = client.map();
         let servers = Servers::new(&client, &map);
         let (asked, releases) = tokio::join!(examine(&client), servers.releases());
-        let Health { status, troubles } = asked?;
+        let Health { status, troubles, copy_bytes_per_s } = asked?;
         let upgrade = Upgrade::new(&client.map(), &releases);
-        let report = Report::new(&status, troubles, upgrade);
+        let report = Report::new(&status, troubles, &copy_bytes_per_s, upgrade);
         if self.json {
             return output::json(&report);
         }
@@ -108,7 +115,12 @@ impl Status {
 }
 
 impl<'a> Report<'a> {
-    fn new(status: &'a ClusterStatus, troubles: Vec<Trouble>, upgrade: Upgrade) -> Report<'a> {
+    fn new(
+        status: &'a ClusterStatus,
+        troubles: Vec<Trouble>,
+        copy_bytes_per_s: &[Option<u64>],
+        upgrade: Upgrade,
+    ) -> Report<'a> {
         let map = &status.map;
         let group = |id, group| {
             let leader = status.leader(group).and_then(|leader| map.nodes.get(&leader));
@@ -124,7 +136,9 @@ impl<'a> Report<'a> {
             coordinator: group(None, GroupId::Coordinator),
             registry: group(None, GroupId::Registry),
             shards: map.shards.all().map(|shard| group(Some(shard.0), shard.into())).collect(),
-            regions: map.region_ids().map(|region| Region::new(status, region)).collect(),
+            regions: (map.region_ids().zip(copy_bytes_per_s))
+                .map(|(region, &rate)| Region::new(status, region, rate))
+                .collect(),
             nodes: meta.map(|(&id, _)| MetaNode::new(status, id)).collect(),
         }
     }
@@ -151,7 +165,8 @@ impl<'a> Report<'a> {
         });
         let trust = "--trust-marks is on: never restore a metadata machine from an image.";
         let trust = self.trust_marks.then(|| trust.into());
-        let notes = scrub.into_iter().chain(trust).chain(self.upgrade.lines());
+        let forecasts = self.regions.iter().filter_map(Region::forecast);
+        let notes = scrub.into_iter().chain(forecasts).chain(trust).chain(self.upgrade.lines());
         output::lines([verdict].into_iter().chain(troubles).chain(notes))
     }
 
@@ -171,13 +186,18 @@ impl<'a> Report<'a> {
 }
 
 impl Region<'_> {
-    fn new(status: &ClusterStatus, id: RegionId) -> Region<'_> {
+    fn new(status: &ClusterStatus, id: RegionId, copy_bytes_per_s: Option<u64>) -> Region<'_> {
+        let backlog_bytes = status.backlog_bytes(id);
         let storage = status.storage.get(usize::from(id.0));
         Region {
             name: status.map.region_name(id),
             primary: id == status.map.primary,
             lag_ms: status.lag(id).map(|lag| lag.as_millis()),
-            backlog_bytes: status.backlog_bytes(id),
+            backlog_bytes,
+            copy_bytes_per_s,
+            backlog_s: copy_bytes_per_s
+                .filter(|&rate| rate > 0)
+                .map(|rate| backlog_bytes.div_ceil(rate)),
             degraded_volumes: status.degraded_volumes(id),
             unreadable_volumes: storage.map(|storage| storage.unreadable_volumes),
             suspect_volumes: storage.map(|storage| storage.suspect_volumes),
@@ -191,6 +211,16 @@ impl Region<'_> {
             unsaved_bytes: storage.map(|storage| storage.unsaved_bytes),
             capacity_bytes: storage.map(|storage| storage.capacity_bytes),
         }
+    }
+
+    /// When a backlog that is worth a word will be gone.
+    fn forecast(&self) -> Option<String> {
+        let (rate, time) = (ByteSize(self.copy_bytes_per_s?), Duration::from_secs(self.backlog_s?));
+        let (name, backlog) = (self.name, ByteSize(self.backlog_bytes));
+        (backlog >= NOTABLE_BACKLOG && time >= NOTABLE_BACKLOG_TIME).then(|| {
+            let time = in_words(time);
+            format!("{name} has {backlog} to copy. At {rate} a second that is gone in {time}, and new files come on top.")
+        })
     }
 
     fn row(&self) -> [String; 7] {

@@ -154,6 +154,10 @@ impl FrameSender for Sending {
             for trouble in world.network().troubles(from, &self.to) {
                 match trouble {
                     Trouble::Lag(lag) => arrival += lag,
+                    Trouble::Capped { bytes_per_s } => {
+                        let time = Duration::from_secs(bytes as u64) / bytes_per_s;
+                        arrival += world.network().take_capped_link(from, &self.to, time);
+                    }
                     Trouble::Stall(often) if world.chance(often) => {
                         arrival += world.draw_ms(STALL_MS)
                     }

@@ -45,6 +45,7 @@ mod seeds;
 mod slow_nodes;
 mod slow_ways;
 mod spreading;
+mod stalled_learners;
 mod starting;
 mod status;
 mod subtrees;
