@@ -1,12 +1,13 @@
 //! The second stage of a write: passing it on, if another node leads its group.
 //!
-//! Any voter takes a write from another region, or from a client that asks it to, and holds it through an election. To be
+//! Any voter takes a write if it is asked to, as it is by a crowd's clients and by their nodes afar, and holds it through an election. To be
 //! told of the leader would cost another round trip. A write that a voter has passed on is not passed on again.
 
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use bytes::Bytes;
+use futures::future::{Either, maybe_done, select};
 use tidewater_net::{Context, Peer};
 use tidewater_protocol::write::{Mutate, Outcome};
 use tidewater_protocol::{FORWARD, GroupId, Role, RpcError};
@@ -15,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::admit::require_active_region;
 use super::port::departure;
 use crate::node::Node;
+use crate::routing::{MAX_SILENCE, unless_silent};
 
 /// How long a voter holds a write for want of a leader. An election takes a tenth of that, so it is then probably cut off.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(250);
@@ -35,8 +37,7 @@ pub async fn route(
         let forwarding = pin!(to_primary(node, context, group, request));
         return node.with_primary(&request.op, forwarding).await.map(Some);
     }
-    let is_from_afar = is_from_afar(node, context);
-    if !is_from_afar && context.payload != FORWARD && !context.line.is_write_port() {
+    if context.payload != FORWARD && !context.line.is_write_port() {
         return Ok(None);
     }
     if node.host.leader(group).is_none() {
@@ -52,7 +53,7 @@ pub async fn route(
     // The leader will take the write for one of this region, and neither check this nor ask for the seal.
     require_active_region(node, context)?;
     let outcome = Box::pin(node.call_leader_or_successor(group, request)).await?;
-    if is_from_afar {
+    if is_from_afar(node, context) {
         node.seals.want(outcome.time);
     }
     Ok(Some(outcome))
@@ -90,28 +91,45 @@ async fn to_primary(
     Ok(outcome)
 }
 
-/// If the leader falls quiet, another voter gets a copy. It arrives about when that voter has elected a successor, of which
-/// this node would hear only later. Once two copies are out, the failure of one says nothing of the other.
+/// If the leader is gone or falls quiet, another voter gets a copy. It arrives about when that voter has elected a successor,
+/// of which this node would hear only later. Once two copies are out, the failure of one says nothing of the other.
 async fn hedged(node: &Node, group: GroupId, request: &Mutate) -> Result<Outcome, RpcError> {
-    let leader = node.likely_leader(group);
-    let mut first = pin!(node.call_leader_or_successor(group, request));
-    if let Ok(reply) = timeout(node.regions.least_round_trip() + LATE_AFTER, &mut first).await {
-        return reply;
+    let leader = node.host.leader(group).and_then(|it| Some((it, node.peer(it).ok()?)));
+    // Behind a cut another voter would get the write applied, and this region could never show it.
+    let Some((leader, peer)) = leader.filter(|(_, peer)| peer.silence() < MAX_SILENCE) else {
+        return Box::pin(node.call_leader_or_successor(group, request)).await;
+    };
+    let mut first = pin!(maybe_done(to_voter(&peer, request)));
+    if timeout(node.regions.least_round_trip() + LATE_AFTER, &mut first).await.is_err() {
+        select(&mut first, Box::pin(until_quiet(&peer))).await;
     }
+    if let Some(reply) = first.as_mut().output_mut()
+        && !matches!(reply, Err(RpcError::Lost | RpcError::Unreachable))
+    {
+        return reply.clone();
+    }
+    let first = pin!(async {
+        first.as_mut().await;
+        first.as_mut().take_output().expect("it has ended")
+    });
     let mut others = node.map().replicas(group, node.primary).to_vec();
     others.retain(|&voter| voter != leader);
-    let (Ok(peer), Some(other)) = (node.peer(leader), node.any_in_touch(others)) else {
+    let successor = node.host.leader(group).filter(|&it| it != leader);
+    let Some(Ok(other)) = successor.or(node.any_in_touch(others)).map(|it| node.peer(it)) else {
         return first.await;
     };
-    if let Either::Left((reply, _)) = select(&mut first, Box::pin(until_quiet(&peer))).await {
-        return reply;
-    }
-    let (failure, reply) = match select(first, Box::pin(node.call_node(other, request))).await {
+    let (failure, reply) = match select(first, Box::pin(to_voter(&other, request))).await {
         Either::Left((Ok(outcome), _)) | Either::Right((Ok(outcome), _)) => return Ok(outcome),
         Either::Left((Err(failure), second)) => (failure, second.await),
         Either::Right((Err(failure), first)) => (failure, first.await),
     };
     reply.map_err(|other| if failure.may_have_applied() { failure } else { other })
+}
+
+/// The voter need not lead.
+async fn to_voter(peer: &Peer, request: &Mutate) -> Result<Outcome, RpcError> {
+    let call = pin!(peer.call_with(request, Bytes::from_static(FORWARD)));
+    Ok(unless_silent(peer, MAX_SILENCE, call).await?.0)
 }
 
 async fn until_quiet(peer: &Peer) {
