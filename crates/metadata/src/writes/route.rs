@@ -77,7 +77,7 @@ async fn to_primary(
         return Err(RpcError::NotHere);
     }
     let is_in_crowd = node.pace.admit(request.id.client);
-    let outcome = if is_in_crowd && context.line.is_write_port() {
+    let outcome = if context.line.is_write_port() {
         hedged(node, group, request).await?
     } else {
         // Those that would wait for the same round in the primary can share their packets on the way there.
@@ -100,8 +100,12 @@ async fn hedged(node: &Node, group: GroupId, request: &Mutate) -> Result<Outcome
         return Box::pin(node.call_leader_or_successor(group, request)).await;
     };
     let mut first = pin!(maybe_done(to_voter(&peer, request)));
-    if timeout(node.regions.least_round_trip() + LATE_AFTER, &mut first).await.is_err() {
-        select(&mut first, Box::pin(until_quiet(&peer))).await;
+    // The leader may have owed an answer since before this write left.
+    let late = node.regions.least_round_trip() + LATE_AFTER;
+    let first_look = late.min((late + QUIET).saturating_sub(peer.silence()));
+    if timeout(first_look, &mut first).await.is_err() {
+        let silent = Box::pin(peer.until_silent(late + QUIET));
+        select(&mut first, select(silent, Box::pin(until_quiet(&peer)))).await;
     }
     if let Some(reply) = first.as_mut().output_mut()
         && !matches!(reply, Err(RpcError::Lost | RpcError::Unreachable))
