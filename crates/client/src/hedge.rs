@@ -197,7 +197,7 @@ async fn is_prompt(peer: &Peer, limit: Duration) -> bool {
             return false;
         }
     }
-    true
+    !is_crowded(peer)
 }
 
 #[test]
