@@ -1,4 +1,4 @@
-//! The busiest users, machines and directories, added up over the metadata nodes of all regions.
+//! The busiest users, machines and directories, added up over the nodes of all regions.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::Serialize;
 use tidewater_protocol::busiest::{Busiest, CallCounts, GetAncestors, GetBusiest};
-use tidewater_protocol::{DirId, Name, NodeKind, RpcError, Time};
+use tidewater_protocol::{DirId, Name, Node, NodeKind, RpcError, Time};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{Client, Error, Listed, Result};
@@ -14,7 +14,7 @@ use crate::{Client, Error, Listed, Result};
 /// For each step: the counts, the directories' places, and their names. A guess, for a cluster that is overloaded.
 const TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Who has made the most reads and writes of the tree in the last few seconds, the busiest first.
+/// Who has made the most calls and moved the most bytes in the last few seconds, the busiest first.
 #[derive(Debug, Serialize)]
 pub struct Top {
     /// Everybody's calls.
@@ -26,17 +26,21 @@ pub struct Top {
     pub clients: Vec<BusyMachine>,
     /// The directories.
     pub directories: Vec<BusyDirectory>,
-    /// The metadata nodes that did not answer, and whose calls are missing.
+    /// The nodes that did not answer, and whose calls or bytes are missing.
     pub silent_nodes: Vec<String>,
 }
 
-/// Calls a second.
+/// Calls and bytes a second.
 #[derive(Debug, Clone, Copy, Default, Serialize)]
 pub struct Rate {
     /// Reads and writes.
     pub ops_per_s: f64,
     /// The writes among them.
     pub writes_per_s: f64,
+    /// Megabytes from storage nodes. They have no directory, and a user only if the credential names one.
+    pub read_mb_per_s: f64,
+    /// The same to them.
+    pub written_mb_per_s: f64,
 }
 
 /// A row of [`Top::users`].
@@ -76,6 +80,14 @@ impl Rate {
         let seconds = window.as_secs_f64().max(1.0);
         self.ops_per_s += counts.calls as f64 / seconds;
         self.writes_per_s += counts.writes as f64 / seconds;
+        self.read_mb_per_s += counts.read_bytes as f64 / 1e6 / seconds;
+        self.written_mb_per_s += counts.written_bytes as f64 / 1e6 / seconds;
+    }
+
+    /// As [`CallCounts::weight`].
+    fn weight(&self) -> f64 {
+        self.ops_per_s * CallCounts::BYTES_PER_CALL as f64
+            + (self.read_mb_per_s + self.written_mb_per_s) * 1e6
     }
 }
 
@@ -83,8 +95,7 @@ impl Top {
     /// Asks for up to so many `rows` of each kind. That needs an admin's credential.
     pub async fn of(client: &Client, rows: usize) -> Result<Top> {
         let map = client.map();
-        let nodes = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
-        let asked = nodes.map(async |(&id, node)| {
+        let asked = map.nodes.iter().map(async |(&id, node)| {
             (node, client.peers().node(id, &node.address).call_within(TIMEOUT, &GetBusiest).await)
         });
         let (mut replies, mut silent_nodes) = (Vec::new(), Vec::new());
@@ -95,7 +106,8 @@ impl Top {
                 Err(_) => silent_nodes.push(node.name.clone()),
             }
         }
-        if replies.is_empty() {
+        let has_answered = |node: &&Node| !silent_nodes.contains(&node.name);
+        if !map.nodes.values().filter(has_answered).any(|node| node.kind == NodeKind::Meta) {
             return Err(Error::RetryLater(RpcError::Unreachable));
         }
         let mut all = Rate::default();
@@ -128,7 +140,7 @@ fn highest<K: Clone + Ord>(
         }
     }
     let mut rates = Vec::from_iter(rates);
-    rates.sort_by(|a, b| b.1.ops_per_s.total_cmp(&a.1.ops_per_s));
+    rates.sort_by(|a, b| b.1.weight().total_cmp(&a.1.weight()));
     rates.into_iter().take(rows)
 }
 

@@ -3,15 +3,15 @@
 import { el, heading, table } from "./draw.js";
 
 export function top({ ops_per_s: all, users, clients, directories, silent_nodes: silent }) {
-  const numbers = ({ ops_per_s: calls, writes_per_s: writes }) =>
-    [calls.toFixed(1), writes.toFixed(1), `${Math.round((100 * calls) / all)}%`].map((it) => el("td.number", it));
+  const numbers = ({ ops_per_s: calls, writes_per_s: writes, read_mb_per_s: read, written_mb_per_s: written }) =>
+    [calls.toFixed(1), writes.toFixed(1), `${all ? Math.round((100 * calls) / all) : 0}%`, read.toFixed(1), written.toFixed(1)].map((it) => el("td.number", it));
   const card = (id, title, kind, rows, name) =>
     el(
       "section.card",
       { id },
       heading(title, "In the last few seconds.", silent.length > 0 && ` No answer from ${silent.join(", ")}.`),
       table(
-        [el("th", kind), ["Calls a second", "Writes a second", "Share"].map((text) => el("th.number", text))],
+        [el("th", kind), ["Calls a second", "Writes a second", "Share", "MB/s read", "MB/s written"].map((text) => el("th.number", text))],
         rows.map((row) => [el("td", el("span.name", name(row))), numbers(row)]),
       ),
     );

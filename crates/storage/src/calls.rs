@@ -47,6 +47,7 @@ impl Storage {
     pub fn router(self: &Arc<Self>) -> Router {
         let (mut router, for_damage) = (Router::new(), self.clone());
         router
+            .count_payloads()
             .on(self, Storage::write)
             .on(self, |storage, context, ReplaceBlock(call)| {
                 storage.store(context, call, Existing::IsReplaced)

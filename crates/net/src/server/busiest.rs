@@ -1,25 +1,18 @@
-//! Counts the last seconds' calls by user, machine and directory, in bounded memory.
+//! Counts the last seconds' calls or bytes by user, machine and directory, in bounded memory.
 //!
 //! Each thread has a Misra-Gries summary of each, for each second. So a call shares no cache line with another thread's.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use thread_local::ThreadLocal;
-use tidewater_net::Router;
-use tidewater_protocol::busiest::{Busiest, CallCounts, GetBusiest};
-use tidewater_protocol::read::Scope;
-use tidewater_protocol::write::Mutate;
-use tidewater_protocol::{DirId, Role};
+use tidewater_protocol::busiest::{Busiest, CallCounts};
+use tidewater_protocol::{DirId, HashMap};
 use tokio::time::Instant;
-
-use crate::node::Node;
 
 /// How many seconds are kept, the present one included. A guess at what an operator means by now.
 const SECONDS: usize = 4;
@@ -27,10 +20,7 @@ const SECONDS: usize = 4;
 /// A summary holds twice as many keys at most, and a reply this many of each kind.
 const KEYS: usize = 256;
 
-pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, async |node, _, GetBusiest| Ok(node.callers.busiest()));
-}
-
+/// Who has kept a server busy lately.
 pub struct CallerCounts {
     started: Instant,
     threads: ThreadLocal<Mutex<[Second; SECONDS]>>,
@@ -52,25 +42,12 @@ impl Default for CallerCounts {
 }
 
 impl CallerCounts {
-    pub fn count_read(&self, now: Instant, machine: Option<IpAddr>, scope: &Scope) {
-        let read = CallCounts { calls: 1, writes: 0 };
-        self.count(now, read, (scope.user.uid, machine), [scope.dir.id].into_iter());
-    }
-
-    /// A write that another metadata node passes on has been counted there.
-    pub fn count_write(&self, role: &Role, machine: Option<IpAddr>, request: &Mutate) {
-        if !matches!(role, Role::Meta(_)) {
-            let (write, mut last) = (CallCounts { calls: 1, writes: 1 }, None);
-            let dirs = request.op.dirs().map(|it| it.id).filter(|&it| last.replace(it) != Some(it));
-            self.count(Instant::now(), write, (request.user.uid, machine), dirs);
-        }
-    }
-
-    fn count(
+    /// Counts a call for its user and its machine, as far as those are known, and for each of its directories.
+    pub fn count(
         &self,
         now: Instant,
         call: CallCounts,
-        (uid, machine): (u32, Option<IpAddr>),
+        (uid, machine): (Option<u32>, Option<IpAddr>),
         dirs: impl Iterator<Item = DirId>,
     ) {
         let number = (now - self.started).as_secs();
@@ -79,12 +56,13 @@ impl CallerCounts {
             *second = Second { number, ..Second::default() };
         }
         second.all += call;
-        second.users.count(uid, call);
+        uid.into_iter().for_each(|it| second.users.count(it, call));
         machine.into_iter().for_each(|it| second.machines.count(it, call));
         dirs.for_each(|it| second.directories.count(it, call));
     }
 
-    fn busiest(&self) -> Busiest {
+    /// The counts of the last few seconds.
+    pub fn busiest(&self) -> Busiest {
         let uptime = self.started.elapsed();
         let first = (uptime.as_secs() + 1).saturating_sub(SECONDS as u64);
         let seconds = self.threads.iter().flat_map(|thread| thread.lock().clone());
@@ -106,7 +84,7 @@ impl CallerCounts {
 
 /// For each key a weight, which decides whether it stays, and its calls since it was taken in.
 #[derive(Clone)]
-struct Summary<K>(HashMap<K, (u64, CallCounts), FixedState>);
+struct Summary<K>(HashMap<K, (u64, CallCounts)>);
 
 impl<K> Default for Summary<K> {
     fn default() -> Self {
@@ -117,10 +95,10 @@ impl<K> Default for Summary<K> {
 impl<K: Eq + Hash> Summary<K> {
     fn count(&mut self, key: K, call: CallCounts) {
         let (weight, counts) = self.0.entry(key).or_default();
-        *weight += 1;
+        *weight += call.weight();
         *counts += call;
         if self.0.len() == 2 * KEYS {
-            // More than `KEYS` keys lose the median, so no key ever loses more than one part in `KEYS` of all calls.
+            // More than `KEYS` keys lose the median, so no key ever loses more than one part in `KEYS` of all weight.
             let mut weights = Vec::from_iter(self.0.values().map(|it| it.0));
             let median = *weights.select_nth_unstable(KEYS - 1).1;
             self.0.retain(|_, (weight, _)| {
@@ -139,14 +117,14 @@ fn highest<'a, K: Copy + Ord + 'a>(
         *sums.entry(key).or_default() += counts;
     }
     let mut sums = Vec::from_iter(sums);
-    sums.sort_by_key(|(_, counts)| Reverse(counts.calls));
+    sums.sort_by_key(|(_, counts)| Reverse(counts.weight()));
     sums.truncate(KEYS);
     sums
 }
 
 #[test]
 fn a_busy_key_that_comes_late_is_found_among_a_million_in_bounded_memory() {
-    let (mut summary, call) = (Summary::default(), CallCounts { calls: 1, writes: 0 });
+    let (mut summary, call) = (Summary::default(), CallCounts::READ);
     (0..1_000_000).for_each(|n| summary.count(1 + n % 500, call));
     for n in 0..1_000_000 {
         summary.count(if n % 20 == 0 { 0 } else { 1000 + n }, call);

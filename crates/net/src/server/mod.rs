@@ -6,6 +6,7 @@
 //! server's memory (`budget`, `shares`), connections (`crowd`) or time (`turns`). Small reads may come to the `port` instead.
 
 mod budget;
+mod busiest;
 mod crowd;
 mod line;
 mod port;
@@ -26,6 +27,7 @@ use crate::link::MAX_OPEN_CALLS;
 use crate::{Env, Listener, Task};
 use budget::Budget;
 pub use budget::Charge;
+pub use busiest::CallerCounts;
 use crowd::ConnectionLimiter;
 pub use line::Line;
 use port::Port;

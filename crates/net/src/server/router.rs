@@ -5,9 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
+use tidewater_protocol::busiest::{CallCounts, GetBusiest};
 use tidewater_protocol::{Call, Method, PrimaryEpoch, Role, RpcError, codec};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
+use super::CallerCounts;
 use super::budget::{Budget, Charge};
 use super::shares::Shares;
 use crate::{Frame, Line, Traffic, WriteRounds};
@@ -67,6 +70,7 @@ pub struct Router {
     calls: Table<Handling>,
     notices: Table<()>,
     gate: Option<Arc<dyn Gate>>,
+    payloads: Option<Arc<CallerCounts>>,
     pub(crate) news: Option<watch::Receiver<Bytes>>,
     pub(crate) poster: Option<(Method, watch::Receiver<Bytes>)>,
     pub(crate) traffic: Arc<Traffic>,
@@ -133,6 +137,12 @@ impl Router {
         self
     }
 
+    /// Counts the payloads that clients send and get, and answers [`GetBusiest`] with those.
+    pub fn count_payloads(&mut self) -> &mut Router {
+        let counts = self.payloads.insert(Arc::default()).clone();
+        self.on(&counts, async |counts, _, GetBusiest| Ok(counts.busiest()))
+    }
+
     /// Has the port take writes too, and start them in these `rounds`.
     pub fn gather_writes(&mut self, rounds: impl WriteRounds) -> &mut Router {
         self.write_rounds = Some(Arc::new(rounds));
@@ -164,8 +174,19 @@ impl Router {
         budget: &Arc<Budget>,
         frame: Frame,
     ) -> Result<Handling, RpcError> {
-        let (handling, stamp) =
+        let written_bytes = frame.payload.len() as u64;
+        let (mut handling, stamp) =
             self.calls.dispatch(self.gate.as_deref(), role, line, budget, frame)?;
+        if let Some(counts) = self.payloads.as_ref().filter(|_| role.node().is_none()).cloned() {
+            let caller = (role.user().map(|user| user.uid), line.machine());
+            handling = Box::pin(handling.inspect_ok(move |(_, payload)| {
+                let read_bytes = payload.len() as u64;
+                let moved = CallCounts { read_bytes, written_bytes, ..CallCounts::default() };
+                if moved.weight() > 0 {
+                    counts.count(Instant::now(), moved, caller, std::iter::empty());
+                }
+            }));
+        }
         Ok(match stamp {
             Some(stamp) => Box::pin(handling.map_ok(move |(reply, _)| (reply, stamp()))),
             None => handling,

@@ -54,3 +54,35 @@ fn the_busiest_are_named_with_their_rates_through_a_shared_credential_and_then_f
         Ok(())
     });
 }
+
+#[test]
+fn a_user_who_reads_much_in_few_calls_comes_before_one_who_makes_more_calls() {
+    check(0..1, Shape { storage_nodes: 4, disks: 4, ..Shape::default() }, async |cluster| {
+        let admin = cluster.caller_as(EAST, Role::Admin).await?;
+        admin.client.put("/large", vec![7; 500_000]).await.unwrap();
+        let as_user = async |uid| {
+            let user = User { uid, gid: uid, ..User::ROOT };
+            cluster.caller_as(EAST, Role::User(user.clone())).await.unwrap().client.as_user(user)
+        };
+        let (reader, looker) = (as_user(1001).await, as_user(1002).await);
+        let mut pace = interval(Duration::from_millis(250));
+        for _ in 0..20 {
+            pace.tick().await;
+            reader.get("/large").await.unwrap();
+            for _ in 0..3 {
+                looker.stat("/large").await.unwrap();
+            }
+        }
+
+        let top = Top::of(&admin.client, 2).await.unwrap();
+        assert_eq!(Vec::from_iter(top.users.iter().map(|it| it.uid)), [1001, 1002]);
+        for rate in [top.all, top.users[0].rate, top.clients[0].rate] {
+            assert!(
+                (1.8..2.4).contains(&rate.read_mb_per_s) && rate.written_mb_per_s == 0.0,
+                "{top:?}"
+            );
+        }
+        admin.client.remove("/large").await.unwrap();
+        Ok(())
+    });
+}
