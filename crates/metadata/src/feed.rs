@@ -1,76 +1,70 @@
 //! What has changed in a directory, and the long poll that tells a watcher when to ask.
 //!
 //! A waiting call first looks at the directory itself, so nothing is missed between two calls, and nothing outlives one.
-//! While calls wait, one task compares the stamps of their directories, which applying raises.
+//! Applying wakes it, in the one place that sees every write to a directory's rows.
 
-use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use foldhash::fast::FixedState;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use tidewater_namespace::shard::Query;
 use tidewater_namespace::shard::differences::has_changed;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::changes::{AwaitDirChange, Changes, ListChanges};
 use tidewater_protocol::read::Answer;
-use tidewater_protocol::{DirId, RpcError, block, codec};
-use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tidewater_protocol::{DirId, HashMap, RpcError, block, codec};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 
 use crate::ancestry::checked_user;
 use crate::hindsight::PastRead;
 use crate::node::Node;
 use crate::watches::LONGEST_WAIT;
 
-/// How often the stamps are compared. A third of the 50 ms within which a watcher is to hear of a file.
-const LOOK_PERIOD: Duration = Duration::from_millis(16);
-
-/// The directories that calls wait for, each with its stamp as last seen.
+/// The directories that calls wait for. Its wake-ups are only hints, and no answer relies on them.
 #[derive(Default)]
-pub struct Feeds {
-    awaited: Mutex<BTreeMap<DirId, watch::Sender<u32>>>,
-    added: Notify,
-    pub stamps: Arc<Stamps>,
+pub struct Feeds(RwLock<HashMap<DirId, watch::Sender<()>>>);
+
+/// One call's place there. The last to be dropped takes its directory out.
+struct Subscription<'a> {
+    feeds: &'a Feeds,
+    dir: DirId,
+    changes: Option<watch::Receiver<()>>,
 }
 
-/// Directories share this many counters. A collision costs a look at a few rows: with 10,000 watchers and 26,000 writes
-/// a second, about one write in seven has one.
-const STAMPS: usize = 1 << 16;
-
-/// Counters that rise when a directory may have changed. They are only hints, and no answer relies on them.
-pub struct Stamps {
-    changes: Box<[AtomicU32]>,
-    replicas_loaded: AtomicU32,
-}
-
-impl Default for Stamps {
-    fn default() -> Stamps {
-        let changes = (0..STAMPS).map(|_| AtomicU32::new(0)).collect();
-        Stamps { changes, replicas_loaded: AtomicU32::new(0) }
-    }
-}
-
-impl Stamps {
+impl Feeds {
     /// For one who holds the lock of the directory's shard, so that whoever is woken finds the change.
-    pub fn raise(&self, dir: DirId) {
-        self.counter(dir).fetch_add(1, Relaxed);
+    pub fn wake(&self, dir: DirId) {
+        self.0.read().get(&dir).inspect(|calls| calls.send_replace(()));
     }
 
-    /// A replica's contents have been replaced.
-    pub fn raise_all(&self) {
-        self.replicas_loaded.fetch_add(1, Relaxed);
+    /// Ends the calls that wait for a shard whose replica is being replaced.
+    pub fn end_calls(&self, is_of_shard: impl Fn(DirId) -> bool) {
+        self.0.write().retain(|&dir, _| !is_of_shard(dir));
     }
 
-    fn of(&self, dir: DirId) -> u32 {
-        self.counter(dir).load(Relaxed).wrapping_add(self.replicas_loaded.load(Relaxed))
+    fn subscribe(&self, dir: DirId) -> Subscription<'_> {
+        Subscription {
+            feeds: self,
+            dir,
+            changes: Some(self.0.write().entry(dir).or_default().subscribe()),
+        }
     }
+}
 
-    fn counter(&self, dir: DirId) -> &AtomicU32 {
-        &self.changes[FixedState::default().hash_one(dir) as usize % STAMPS]
+impl Subscription<'_> {
+    /// Waits for a change, and says whether the call may go on waiting afterwards.
+    async fn changed(&mut self) -> bool {
+        self.changes.as_mut().expect("taken only by the drop").changed().await.is_ok()
+    }
+}
+
+impl Drop for Subscription<'_> {
+    fn drop(&mut self) {
+        let mut awaited = self.feeds.0.write();
+        self.changes = None;
+        if awaited.get(&self.dir).is_some_and(watch::Sender::is_closed) {
+            awaited.remove(&self.dir);
+        }
     }
 }
 
@@ -116,14 +110,7 @@ async fn await_change(
         return Ok(());
     }
     let (shard, deadline) = (node.shards.of(dir), Instant::now() + LONGEST_WAIT);
-    let mut stamps = {
-        let mut awaited = node.feeds.awaited.lock();
-        awaited
-            .entry(dir)
-            .or_insert_with(|| watch::Sender::new(node.feeds.stamps.of(dir)))
-            .subscribe()
-    };
-    node.feeds.added.notify_one();
+    let mut subscription = node.feeds.subscribe(dir);
     loop {
         let look = node.read_or_fetch(shard, |_, state, now| {
             Ok(has_changed(state, dir, since)?.then_some(now))
@@ -132,26 +119,8 @@ async fn await_change(
             // A learner applies a change before its region shows it.
             return if node.is_primary() { Ok(()) } else { node.until_visible(time).await };
         }
-        if timeout_at(deadline, stamps.changed()).await.is_err() {
+        if timeout_at(deadline, subscription.changed()).await != Ok(true) {
             return Ok(());
         }
-    }
-}
-
-/// Never returns.
-pub async fn wake_watchers(node: Arc<Node>) {
-    let Feeds { awaited, added, stamps } = &node.feeds;
-    loop {
-        if awaited.lock().is_empty() {
-            added.notified().await;
-        }
-        sleep(LOOK_PERIOD).await;
-        awaited.lock().retain(|&dir, calls| {
-            let stamp = stamps.of(dir);
-            if *calls.borrow() != stamp {
-                calls.send_replace(stamp);
-            }
-            !calls.is_closed()
-        });
     }
 }

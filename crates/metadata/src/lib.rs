@@ -210,7 +210,6 @@ impl MetadataServer {
             env.spawn_owned(node.clone().store_open_files(store.clone(), inherited)),
             env.spawn_owned(node.clone().drop_superseded_lists()),
             env.spawn_owned(watches::wake_watchers(node.clone())),
-            env.spawn_owned(feed::wake_watchers(node.clone())),
             env.spawn_owned(reads::IndexFiller::run(node.clone())),
             env.spawn_owned(holds::report(node.clone())),
             env.spawn_owned(revocations::spread(node.clone())),

@@ -9,7 +9,7 @@ use tidewater_namespace::{Coordinator, Registry, Shard, coordinator, registry, s
 use tidewater_protocol::format::Level;
 use tidewater_protocol::{ClusterMap, GroupId, Time, codec};
 
-use crate::feed::Stamps;
+use crate::feed::Feeds;
 use crate::levels::{GroupLevel, Levels, Logged};
 use crate::reads::ShardIndex;
 
@@ -18,7 +18,7 @@ pub struct Machine {
     level: Arc<GroupLevel>,
     /// Only a shard's is used.
     pub index: ShardIndex,
-    stamps: Arc<Stamps>,
+    feeds: Arc<Feeds>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are shards")]
@@ -45,7 +45,7 @@ impl Machine {
         group: GroupId,
         map: &ClusterMap,
         levels: &Levels,
-        stamps: Arc<Stamps>,
+        feeds: Arc<Feeds>,
         state: &dyn State,
     ) -> Result<Machine, KvError> {
         let level = levels.of(group);
@@ -55,8 +55,8 @@ impl Machine {
             GroupId::Coordinator => Coordinator::load(map.shards, state).map(Kind::Coordinator),
             GroupId::Registry => Registry::load(map, state).map(Kind::Registry),
         };
-        stamps.raise_all();
-        Ok(Machine { kind: kind?, level, index: ShardIndex::default(), stamps })
+        feeds.end_calls(|dir| group == map.shards.of(dir).into());
+        Ok(Machine { kind: kind?, level, index: ShardIndex::default(), feeds })
     }
 }
 
@@ -103,7 +103,7 @@ impl tidewater_consensus::Machine for Machine {
             (Kind::Shard(it), Command::Shard(Logged { offset, command, raise_to })) => {
                 // A rise to level 1 is in logs that an earlier release has applied, and must do only what it did there.
                 let leaves_first = raise_to > Level(1) && level.get() == Level::FIRST;
-                level.apply(&mut self.index.watch(state, &self.stamps), raise_to, |state| {
+                level.apply(&mut self.index.watch(state, &self.feeds), raise_to, |state| {
                     if leaves_first {
                         it.begin_counting_links(state, *now)?;
                     }
@@ -127,7 +127,7 @@ impl tidewater_consensus::Machine for Machine {
 
     fn handle_term_jump(&mut self, state: &mut dyn State, time: Time) {
         if let Kind::Shard(it) = &mut self.kind {
-            it.handle_term_jump(&mut self.index.watch(state, &self.stamps), time);
+            it.handle_term_jump(&mut self.index.watch(state, &self.feeds), time);
         }
     }
 

@@ -68,7 +68,7 @@ pub struct Node {
     pub found_spans: FoundSpans,
     pub open_files: OpenFiles,
     pub watches: Watches,
-    pub feeds: Feeds,
+    pub feeds: Arc<Feeds>,
     pub holds: Holds,
     pub absences: crate::absences::Absences,
     pub reserve: Reserve,
@@ -131,10 +131,10 @@ impl Node {
         let (peers, tide) = (Peers::new(env.clone()), Tide::load(&StoredMark::new(&disks), shown)?);
         let followed_term_jumps = FollowedTermJumps::load(&*disks.store)?;
         let (founding, fault) = (config.map.clone(), watch::Sender::new(None));
-        let (of_groups, feeds) = (levels.clone(), Feeds::default());
-        let stamps = feeds.stamps.clone();
+        let (of_groups, feeds) = (levels.clone(), Arc::<Feeds>::default());
+        let of_shards = feeds.clone();
         let load = move |group, state: &dyn State| {
-            Machine::load(group, &founding, &of_groups, stamps.clone(), state)
+            Machine::load(group, &founding, &of_groups, of_shards.clone(), state)
         };
         Ok(Node {
             env: env.clone(),

@@ -10,19 +10,19 @@ use tidewater_protocol::{DirId, HashMap};
 
 use super::ShardIndex;
 use super::flat::FlatDirectory;
-use crate::feed::Stamps;
+use crate::feed::Feeds;
 
 /// The state that a shard applies its log to.
 pub struct Watched<'a> {
     state: &'a mut dyn State,
     directories: &'a mut HashMap<DirId, Arc<FlatDirectory>>,
-    stamps: &'a Stamps,
+    feeds: &'a Feeds,
 }
 
 impl ShardIndex {
     /// All writes to the shard's rows must go through this. No reader can be in the index meanwhile.
-    pub fn watch<'a>(&'a mut self, state: &'a mut dyn State, stamps: &'a Stamps) -> Watched<'a> {
-        Watched { state, directories: self.directories.get_mut(), stamps }
+    pub fn watch<'a>(&'a mut self, state: &'a mut dyn State, feeds: &'a Feeds) -> Watched<'a> {
+        Watched { state, directories: self.directories.get_mut(), feeds }
     }
 }
 
@@ -33,7 +33,7 @@ impl State for Watched<'_> {
             && !planted::is(Bug::KeepChangedDirectory)
         {
             self.directories.remove(&dir);
-            self.stamps.raise(dir);
+            self.feeds.wake(dir);
         }
         self.state.write(key, write);
     }
