@@ -20,8 +20,8 @@ use crate::process::{block_on_threads, notify_ready, outlive_hangups, stop_signa
 /// A mount shares its machine with the jobs, and the allocator keeps megabytes for each thread.
 const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
-/// What may be older than this belongs in a snapshot.
-const MAX_CACHE_TIME: Duration = Duration::from_hours(24);
+/// What may be older than this belongs in a snapshot, and a longer outage calls for a promotion.
+const MAX_TIME: Duration = Duration::from_hours(24);
 
 /// Mount the cluster at a directory, until SIGTERM or umount
 ///
@@ -44,11 +44,14 @@ pub struct Mount {
     #[arg(long, value_name = "NAME", conflicts_with = "metrics")]
     snapshot: Option<OsString>,
     /// Let a name that existed up to this long ago, such as 1s, still lead where it led, for writes too. New files, listings and opens stay current
-    #[arg(long, value_name = "TIME", value_parser = cache_time, conflicts_with = "snapshot")]
+    #[arg(long, value_name = "TIME", value_parser = up_to_a_day, conflicts_with = "snapshot")]
     cache: Option<Duration>,
     /// Keep absences, listings and opens for the time of --cache too. It is for data sets and software
     #[arg(long, requires_all = ["cache", "read_only"])]
     cache_all: bool,
+    /// Have writes wait this long, such as 30m, for the end of an outage, where they would get EROFS. Reads go on meanwhile
+    #[arg(long, value_name = "TIME", value_parser = up_to_a_day, conflicts_with_all = ["snapshot", "read_only"])]
+    wait_for_primary: Option<Duration>,
     /// Refuse every change
     #[arg(long)]
     read_only: bool,
@@ -93,6 +96,7 @@ impl Mount {
             snapshot,
             cache,
             cache_all,
+            wait_for_primary,
             read_only,
             no_exec,
             allow_other,
@@ -124,6 +128,7 @@ impl Mount {
             local_locks: locks == Locks::Local,
             cache_time: cache.unwrap_or_default(),
             caches_all: cache_all,
+            wait_for_primary: wait_for_primary.unwrap_or_default(),
         };
         let stop = stop_signal()?;
         // Other users' unsaved files must not go with the terminal of whoever mounted.
@@ -151,9 +156,9 @@ impl Mount {
     }
 }
 
-fn cache_time(text: &str) -> Result<Duration, String> {
+fn up_to_a_day(text: &str) -> Result<Duration, String> {
     match crate::times::duration(text) {
-        Ok(time) if time <= MAX_CACHE_TIME => Ok(time),
+        Ok(time) if time <= MAX_TIME => Ok(time),
         _ => Err("expected a time of up to 24h, such as 250ms".into()),
     }
 }

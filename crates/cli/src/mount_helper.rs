@@ -43,7 +43,7 @@ pub struct Helper {
     cluster: PathBuf,
     /// Where to mount it
     dir: PathBuf,
-    /// region=NAME, timeout=30s, spool=DIR, cache=TIME, cache-all, cache-dir=DIR, cache-size=100GiB, locks=local, metrics=ADDRESS, snapshot=NAME, log=FILE, ro, noexec, allow_other, noprefetch
+    /// region=NAME, timeout=30s, spool=DIR, cache=TIME, cache-all, cache-dir=DIR, cache-size=100GiB, wait-for-primary=TIME, locks=local, metrics=ADDRESS, snapshot=NAME, log=FILE, ro, noexec, allow_other, noprefetch
     #[arg(short, value_delimiter = ',')]
     options: Vec<String>,
     /// Ignore unknown options
@@ -92,6 +92,7 @@ impl Helper {
                 ("cache" | "cache-all" | "cache-dir" | "cache-size", _) => {
                     command.arg(format!("--{option}"))
                 }
+                ("wait-for-primary", _) => command.arg(format!("--{option}")),
                 ("log", file) => command.stderr(open_log(file)?),
                 ("ro", _) => command.arg("--read-only"),
                 ("noexec", _) => command.arg("--no-exec"),

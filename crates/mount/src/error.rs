@@ -27,6 +27,9 @@ impl Error {
     /// A stranger has the file mapped to write.
     pub const MAPPED: Error = Error(libc::EBUSY);
 
+    /// The primary is out of reach, and the write has left no trace.
+    pub const REFUSED: Error = Error(libc::EROFS);
+
     /// A read cannot be served now.
     pub const OUT_OF_REACH: Error = Error(libc::EAGAIN);
 

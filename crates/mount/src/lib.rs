@@ -32,6 +32,7 @@ mod mount;
 mod openings;
 mod outages;
 mod pages_ahead;
+mod patience;
 mod procfs;
 mod reading;
 mod reply;

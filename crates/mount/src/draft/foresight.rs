@@ -37,10 +37,14 @@ impl Draft {
     ) -> Result<()> {
         match self.write_now(caller, handle, offset, bytes.clone(), true).await {
             Err(CUT_OFF) => {
-                drop(
-                    timeout(self.draft_table.client.timeout(), self.until_joined(caller.thread))
-                        .await,
-                );
+                let table = &self.draft_table;
+                let may_be_back = match table.waiter(caller.thread).zip(self.place()) {
+                    Some((waiter, place)) => Box::pin(waiter.until_primary(place.dir)).await,
+                    None => true,
+                };
+                if may_be_back {
+                    drop(timeout(table.client.timeout(), self.until_joined(caller.thread)).await);
+                }
                 self.write_now(caller, handle, offset, bytes, false).await
             }
             outcome => outcome,

@@ -8,6 +8,7 @@ use tidewater_client::{
     Error as ClientError, FileId, FsError, Onto, Pause, SetTime, Timed, Version, Writer,
 };
 use tidewater_protocol::{Entry, RpcError};
+use tokio::sync::MutexGuard;
 
 use super::body::Base;
 use super::fate::LINKED;
@@ -49,7 +50,8 @@ impl Draft {
         let decision = self.writers.lock().flushed_by(thread, handle, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
         self.anchor_output(&mut work).await;
-        let mut outcome = self.act_on(decision, &mut work).await;
+        let outcome = self.act_on(decision, &mut work).await;
+        let (mut work, mut outcome) = self.outwait_outage(thread, work, outcome).await;
         if decision == Decision::Save && !work.fate.has_ended() {
             self.give_up_waiting(&mut work).await;
             told = told.and(self.writers.lock().take_loss_at_close(thread, handle));
@@ -62,6 +64,33 @@ impl Draft {
         self.until_marked(&mut work).await;
         self.writers.lock().closed_by(thread, outcome.is_err());
         told.and(outcome)
+    }
+
+    /// Repeats a save that an outage has failed, on a mount that waits for the primary. The draft is not locked meanwhile:
+    /// a rename would wait for that with its directory locked, and every child of the writer flushes the file.
+    async fn outwait_outage<'a>(
+        &'a self,
+        thread: Pid,
+        mut work: MutexGuard<'a, Work>,
+        mut outcome: Result<()>,
+    ) -> (MutexGuard<'a, Work>, Result<()>) {
+        let Some(mut waiter) = self.draft_table.waiter(thread) else { return (work, outcome) };
+        // A stream is saved after the outage anyway.
+        waiter.outlasts_exit = !self.is_stream();
+        while matches!(outcome, Err(Error(libc::EROFS | libc::ETIMEDOUT)))
+            && !work.fate.has_ended()
+            && work.fate.refused_write().is_none()
+            && let Some(place) = self.place()
+        {
+            drop(work);
+            let is_back = Box::pin(waiter.until_primary(place.dir)).await;
+            work = self.between_writes(thread).await;
+            if !is_back && self.is_dirty() {
+                break;
+            }
+            outcome = Box::pin(self.sync_with(thread, &mut work)).await;
+        }
+        (work, outcome)
     }
 
     /// The answer to a close whose save has failed. It is a refusal only if the caller's bytes will never be saved.
@@ -95,8 +124,25 @@ impl Draft {
     }
 
     pub async fn sync_through(&self, thread: Pid, handle: Option<Handle>) -> Result<()> {
+        let mut work = self.between_writes(thread).await;
+        let outcome = self.sync_with(thread, &mut work).await;
+        let (mut work, outcome) = self.outwait_outage(thread, work, outcome).await;
+        self.end_sync((thread, handle), &mut work, outcome).await
+    }
+
+    /// Like [`Draft::sync`], for a call that has a directory locked, and so must not wait out an outage.
+    pub async fn sync_at_once(&self, thread: Pid) -> Result<()> {
         let work = &mut *self.between_writes(thread).await;
         let outcome = self.sync_with(thread, work).await;
+        self.end_sync((thread, None), work, outcome).await
+    }
+
+    async fn end_sync(
+        &self,
+        (thread, handle): (Pid, Option<Handle>),
+        work: &mut Work,
+        outcome: Result<()>,
+    ) -> Result<()> {
         self.give_up_waiting(work).await;
         self.writers.lock().take_loss(thread, handle)?;
         outcome.map_err(|error| self.as_told(work, error))

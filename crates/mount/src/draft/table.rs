@@ -27,6 +27,7 @@ use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inodes, Place};
 use crate::locks::Locks;
 use crate::outages::Outages;
+use crate::patience::Patience;
 use crate::procfs::{Pid, Processes};
 use crate::stats::Counters;
 
@@ -56,6 +57,7 @@ pub struct DraftTable {
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
     pub cache: Option<Cache>,
+    pub patience: Option<Patience>,
     pub ctimes: Ctimes,
     pub locks: Arc<Locks>,
     pub occupancies: Occupancies,
@@ -104,7 +106,7 @@ impl DraftTable {
         client: Client,
         room: Room,
         locks: Locks,
-        cache: Option<Cache>,
+        (cache, patience): (Option<Cache>, Option<Patience>),
         processes: Arc<dyn Processes>,
     ) -> DraftTable {
         let (changes, stats) = (Arc::new(Changes::new()), Arc::new(Counters::default()));
@@ -122,6 +124,7 @@ impl DraftTable {
             inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
             cache,
+            patience,
             ctimes: Ctimes::default(),
             locks: locks.into(),
             occupancies: Occupancies::default(),

@@ -52,7 +52,7 @@ impl FileSystem {
             if open.takes_dot_locks.load(SeqCst)
                 && let Some(draft) = open.draft().filter(|it| it.is_changed_by(caller.thread))
             {
-                Box::pin(draft.sync(caller.thread)).await?;
+                Box::pin(draft.sync_at_once(caller.thread)).await?;
             }
         }
         Ok(())

@@ -36,11 +36,11 @@ impl FileSystem {
             return self.find(caller, trail, parent, place.clone()).await;
         }
         let call = self.scout.writing_call_of(caller).await;
-        if call.is_none() && may_write(caller).await {
+        if call.is_none() && caller.may_be_writing().await {
             return Box::pin(self.find_for_unseen(caller, (parent, place))).await;
         }
         let has_caught_up = trail.as_ref().is_some_and(|it| it.has_caught_up);
-        let known = self.draft_table.inodes.lock().directory_at(place);
+        let known = self.draft_table.inodes.lock().number_at(place);
         let found =
             self.find(caller, trail.filter(|_| !has_caught_up), parent, place.clone()).await;
         let Some(call) = call else { return found };
@@ -50,7 +50,28 @@ impl FileSystem {
             Box::pin(self.prepare_create(caller, &call, found)).await;
         }
         let call = self.half_of_link(caller, &call, (parent, place)).unwrap_or(call);
-        Box::pin(self.confirm_refusal(caller, (&call, has_caught_up), (parent, place), found)).await
+        let confirming =
+            self.confirm_refusal(caller, (&call, has_caught_up), (parent, place), found);
+        let found = Box::pin(confirming).await;
+        // The kernel takes no notice of an error for a name that it had, and asks again.
+        let is_heard = known.is_none() || self.walks.is_doubled(caller.thread);
+        match &self.draft_table.patience {
+            Some(patience) if matches!(found, Err(Error::REFUSED)) && is_heard => {
+                let is_second =
+                    patience.take(caller.thread) || self.detours.of(caller.thread).is_some();
+                let is_made_here =
+                    call.action == Action::Make && call.is_end(place.name.as_bytes());
+                if !is_second && is_made_here {
+                    // Its request is sent back.
+                    Err(FsError::NotFound.into())
+                } else if !is_second && self.draft_table.send_back(caller.thread, &[parent]) {
+                    Err(self.refuse_walk(caller, &call, place))
+                } else {
+                    found
+                }
+            }
+            _ => found,
+        }
     }
 
     /// The call may as well be a read, so in an outage it goes on with what the region has.
@@ -137,11 +158,14 @@ impl FileSystem {
             self.walks.note_caught_up(caller.thread);
             return found;
         }
+        Err(self.refuse_walk(caller, call, place))
+    }
+
+    /// The error for a lookup at `place` that has `call` walk again.
+    fn refuse_walk(&self, caller: &Caller, call: &WritingCall, place: &Place) -> Error {
         match call.action {
             // The kernel would not walk again for this lookup. It does when the primary refuses the write.
-            Action::Make if call.is_end(place.name.as_bytes()) => {
-                return Err(FsError::NotFound.into());
-            }
+            Action::Make if call.is_end(place.name.as_bytes()) => return FsError::NotFound.into(),
             Action::Open(flags) if !call.action.is_exclusive() => {
                 self.open_again(caller, flags, Error::WALK_AGAIN);
             }
@@ -149,7 +173,7 @@ impl FileSystem {
         }
         let last_name = call.last_name().and_then(|name| Name::new(name).ok());
         self.walks.refuse(caller.thread, last_name.unwrap_or_else(|| place.name.clone()));
-        Err(Error::WALK_AGAIN)
+        Error::WALK_AGAIN
     }
 
     async fn is_still_taken(&self, caller: &Caller, call: &WritingCall, at: (Ino, &Place)) -> bool {
@@ -230,13 +254,6 @@ impl FileSystem {
             }
         }
         Ok(true)
-    }
-}
-
-async fn may_write(caller: &Caller) -> bool {
-    match caller.window() {
-        Some(window) => !window.is_only_reading().await,
-        None => true,
     }
 }
 

@@ -146,6 +146,16 @@ pub trait Processes: Send + Sync {
     /// Whether the thread has ended, or will as soon as its call returns.
     fn is_doomed(&self, thread: Pid) -> bool;
 
+    /// Unlike [`Processes::thread`], this looks again while the thread waits.
+    fn life_now(&self, thread: Pid) -> Option<Life> {
+        self.thread(thread).map(|it| it.life)
+    }
+
+    /// Whether a signal that asks a program to stop is waiting for the thread's call to return.
+    fn is_told_to_stop(&self, _thread: Pid) -> bool {
+        false
+    }
+
     /// Whether a signal is seen to be ending the process. That shows from when it lets go of its memory until it is reaped.
     fn is_being_killed(&self, process: Pid) -> bool;
 

@@ -106,6 +106,19 @@ impl Processes for Procfs {
         }
     }
 
+    fn life_now(&self, thread: Pid) -> Option<Life> {
+        self.read(thread).map(|it| it.life)
+    }
+
+    fn is_told_to_stop(&self, thread: Pid) -> bool {
+        let Ok(status) = self.status(thread) else { return false };
+        let set = |name| field(&status, name).and_then(|it| u64::from_str_radix(it, 16).ok());
+        let [own, shared, blocked] =
+            ["SigPnd:", "ShdPnd:", "SigBlk:"].map(|it| set(it).unwrap_or(0));
+        let is_pending = |signal: i32| (own | shared) & !blocked & (1 << (signal - 1)) != 0;
+        [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM].into_iter().any(is_pending)
+    }
+
     fn is_being_killed(&self, process: Pid) -> bool {
         let status = self.status(process).ok().filter(|it| field(it, "VmSize:").is_none());
         status.is_some_and(|it| self.end_of(process, &it) == Some(Life::Killed))

@@ -16,6 +16,7 @@ mod mappings;
 mod model;
 mod names;
 mod paths;
+mod patience;
 mod primary;
 mod programs;
 mod quotas;
