@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
+use futures::future::select;
 use tidewater_client::Snapshots;
 use tidewater_mount as mount;
 use tokio::net::TcpListener;
@@ -15,13 +17,16 @@ use crate::cache::CacheOptions;
 use crate::exit::Exit;
 use crate::mount_metrics;
 use crate::options::Options;
-use crate::process::{block_on_threads, notify_ready, outlive_hangups, stop_signal};
+use crate::process::{block_on_threads, notify_main, notify_ready, outlive_hangups, stop_signal};
 
 /// A mount shares its machine with the jobs, and the allocator keeps megabytes for each thread.
 const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
 /// What may be older than this belongs in a snapshot, and a longer outage calls for a promotion.
 const MAX_TIME: Duration = Duration::from_hours(24);
+
+/// How often a mount tries for the address of the one that it has replaced. A guess.
+const BIND_EVERY: Duration = Duration::from_millis(250);
 
 /// Mount the cluster at a directory, until SIGTERM or umount
 ///
@@ -52,6 +57,9 @@ pub struct Mount {
     /// Have writes wait this long, such as 30m, for the end of an outage, where they would get EROFS. Reads go on meanwhile
     #[arg(long, value_name = "TIME", value_parser = up_to_a_day, conflicts_with_all = ["snapshot", "read_only"])]
     wait_for_primary: Option<Duration>,
+    /// Go on top of the mount that is there, to upgrade it under its jobs. That one exits once nothing is left in it
+    #[arg(long, conflicts_with = "snapshot")]
+    replace: bool,
     /// Refuse every change
     #[arg(long)]
     read_only: bool,
@@ -97,6 +105,7 @@ impl Mount {
             cache,
             cache_all,
             wait_for_primary,
+            replace,
             read_only,
             no_exec,
             allow_other,
@@ -105,13 +114,7 @@ impl Mount {
             metrics,
         } = self;
         let listener = match metrics {
-            Some(address) => {
-                let listener = TcpListener::bind(&address).await;
-                Some(
-                    listener
-                        .map_err(|e| Exit::usage(format!("cannot listen at {address}: {e}")))?,
-                )
-            }
+            Some(address) => Some(listen(address, replace).await?),
             None => None,
         };
         let (role, client) = (options.cluster_file()?.role()?, options.reader().await?);
@@ -129,6 +132,7 @@ impl Mount {
             cache_time: cache.unwrap_or_default(),
             caches_all: cache_all,
             wait_for_primary: wait_for_primary.unwrap_or_default(),
+            replaces: replace,
         };
         let stop = stop_signal()?;
         // Other users' unsaved files must not go with the terminal of whoever mounted.
@@ -139,21 +143,38 @@ impl Mount {
             let found = found.with_context(|| format!("snapshot {}", name.display()))?;
             let mounted =
                 mount::SnapshotMount::new(client, found, &dir, how).await.map_err(cannot_mount)?;
-            announce(&dir);
+            announce(&dir, replace);
             return mounted.serve(async { drop(stop.await) }).await.context("the mount failed");
         }
         let mounted = mount::Mount::new(client, &dir, how).await;
         let mounted = mounted.map_err(cannot_mount)?;
         if let Some(listener) = listener {
-            tokio::spawn(mount_metrics::serve(
-                listener,
-                std::path::absolute(&dir)?,
-                mounted.stats(),
-            ));
+            let (dir, stats) = (std::path::absolute(&dir)?, mounted.stats());
+            let serving = async move { mount_metrics::serve(listener.await, dir, stats).await };
+            tokio::spawn(select(Box::pin(serving), Box::pin(mounted.replaced())).map(drop));
         }
-        announce(&dir);
+        announce(&dir, replace);
         mounted.serve(async { drop(stop.await) }).await.context("the mount failed")
     }
+}
+
+/// A mount that `replaces` another gets the address once that has given it up.
+async fn listen(address: String, replaces: bool) -> Result<impl Future<Output = TcpListener>> {
+    let mut bound = match TcpListener::bind(&address).await {
+        Err(error) if !(replaces && error.kind() == std::io::ErrorKind::AddrInUse) => {
+            return Err(Exit::usage(format!("cannot listen at {address}: {error}")).into());
+        }
+        bound => bound,
+    };
+    Ok(async move {
+        loop {
+            if let Ok(listener) = bound {
+                return listener;
+            }
+            tokio::time::sleep(BIND_EVERY).await;
+            bound = TcpListener::bind(&address).await;
+        }
+    })
 }
 
 fn up_to_a_day(text: &str) -> Result<Duration, String> {
@@ -163,7 +184,10 @@ fn up_to_a_day(text: &str) -> Result<Duration, String> {
     }
 }
 
-fn announce(dir: &Path) {
+fn announce(dir: &Path, replaces: bool) {
+    if replaces {
+        notify_main();
+    }
     // Whoever started it may be waiting for this line, or may have stopped listening.
     drop(writeln!(std::io::stdout(), "mounted at {}", dir.display()));
     notify_ready();

@@ -129,6 +129,13 @@ pub fn outlive_hangups() -> io::Result<()> {
     Ok(())
 }
 
+/// Tells systemd, if a reload has started this process, that it stands for the service from now on.
+pub fn notify_main() {
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::MainPid(std::process::id())]) {
+        tracing::warn!(%error, "cannot tell systemd that this is the main process");
+    }
+}
+
 /// Tells systemd, if that started this process, that what depends on it may start.
 pub fn notify_ready() {
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {

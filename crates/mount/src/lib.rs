@@ -35,6 +35,7 @@ mod pages_ahead;
 mod patience;
 mod procfs;
 mod reading;
+mod replacement;
 mod reply;
 mod scout;
 mod sightings;

@@ -20,6 +20,7 @@ mod patience;
 mod primary;
 mod programs;
 mod quotas;
+mod replacement;
 mod snapshots;
 mod stalls;
 mod users;
