@@ -10,6 +10,9 @@
 //! `fuse` translates the kernel's requests into calls of `fs`, where they get their meaning.
 //! A `snapshot` needs none of that, and has a server of its own.
 
+// The futures of a save nest too deeply for the default.
+#![recursion_limit = "256"]
+
 mod attributes;
 mod cache;
 mod caller;

@@ -1,6 +1,6 @@
 //! Renames and links of files that are being written through another [generation](crate::replacement) of the mount.
 
-use tidewater_client::FileId;
+use tidewater_client::Time;
 
 use super::FileSystem;
 use crate::caller::Caller;
@@ -12,13 +12,8 @@ use crate::replacement::Settled;
 
 impl FileSystem {
     /// Comes before a rename or a link of the file at `from`, and before any lock is taken for that: the others may be asking too.
-    /// Returns the id by which their output may be moved.
-    pub(super) async fn settle_elsewhere(
-        &self,
-        caller: &Caller,
-        from: &Place,
-    ) -> Result<Option<FileId>> {
-        Ok(self.ask_others(caller, from).await?.own_stream)
+    pub(super) async fn settle_elsewhere(&self, caller: &Caller, from: &Place) -> Result<Settled> {
+        Box::pin(self.generations.settle(&self.client, (caller.thread, caller.uid()), from)).await
     }
 
     /// The kernel sends no rename if its source is missing. So this follows a lookup that has found nothing at `place`, and
@@ -32,11 +27,21 @@ impl FileSystem {
             matches!(call.action, Action::Rename { .. } | Action::Link)
                 && source == Some(place.name.as_bytes())
         });
-        Ok(is_source && self.ask_others(caller, place).await?.had_draft)
+        Ok(is_source && self.settle_elsewhere(caller, place).await?.had_draft)
     }
 
-    async fn ask_others(&self, caller: &Caller, place: &Place) -> Result<Settled> {
-        Box::pin(self.generations.settle(&self.client, (caller.thread, caller.uid()), place)).await
+    /// Does what follows this mount's own rename, for one that another generation has made at `time`.
+    pub async fn follow_others_move(&self, (from, to): (&Place, &Place), time: Time) {
+        let _naming = self.naming.change(vec![from, to]).await;
+        let mut drafts = self.draft_table.drafts.lock().at(from);
+        let mut drafts = Draft::freeze(&mut drafts).await;
+        let moved = self.file_before(time, from, &drafts).await;
+        for it in drafts.iter_mut().filter(|it| it.is_at(from) && it.draft.is_listed()) {
+            it.move_if_taken(moved, to);
+            Box::pin(it.after_move()).await;
+            it.renew_note().await;
+        }
+        [from, to].into_iter().for_each(|it| self.draft_table.note_change(it));
     }
 
     /// Does for another generation what comes before this mount's own rename of `from`, by that thread and user.

@@ -3,7 +3,7 @@
 //! No state is handed over. The mounts at one directory are its *generations*, and act as so many machines, but for one thing.
 //! A job may write a file through one and rename it through another, by an absolute and a relative path or because the
 //! replacement came in between. So a generation that is asked to rename or link a file first has the others *settle* it: they do
-//! what they would before their own rename.
+//! what they would before their own rename. Afterwards their drafts go along to the new name.
 //!
 //! Generations talk over abstract Unix sockets, one message each way. A mount shows its address to root alone, as an
 //! extended attribute of its top. Two releases talk here, so a change to the messages needs a new attribute beside the old.
@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use stack::{Stack, is_dead, mount_over_dead};
-use tidewater_client::{Client, DirId, FileId, Name};
+use tidewater_client::{Client, DirId, FileId, Name, Time};
 use tidewater_protocol::{ClusterId, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
@@ -48,6 +48,8 @@ enum Request {
     Join { cluster: ClusterId, address: String },
     /// Is answered with [`Settled`], or with an errno.
     Settle { thread: Pid, uid: u32, dir: DirId, name: Name },
+    /// Follows that, once the file has been renamed. Is answered with anything.
+    Moved { from: (DirId, Name), to: (DirId, Name), time: Time },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -153,6 +155,16 @@ impl Generations {
         }
         Ok(all)
     }
+
+    /// Has their drafts go along with a file that has been renamed at `time`. One that does not hear of it takes the rename for
+    /// another machine's, and its writer is told if that costs a save.
+    pub async fn announce_move(&self, client: &Client, (from, to): (&Place, &Place), time: Time) {
+        let [from, to] = [from, to].map(|it| (it.dir, it.name.clone()));
+        let (others, request) = (self.others.lock().clone(), Request::Moved { from, to, time });
+        for other in others {
+            drop(timeout(client.timeout(), ask::<bool>(&other, &request)).await);
+        }
+    }
 }
 
 /// Nothing if that generation has ended. It has then left what it could not save to the cluster's marks, and to the spool's.
@@ -237,6 +249,11 @@ async fn answer(
             dispatchers.until_dispatched().await;
             let settled = fs.settle_for_other((thread, uid), &Place { dir, name }).await;
             send(&mut stream, &settled.map_err(|it| it.0)).await
+        }
+        Request::Moved { from, to, time } => {
+            let [from, to] = [from, to].map(|(dir, name)| Place { dir, name });
+            fs.follow_others_move((&from, &to), time).await;
+            send(&mut stream, &true).await
         }
     }
 }
