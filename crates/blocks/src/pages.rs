@@ -13,6 +13,7 @@ use std::ops::{Deref, Range};
 use bytes::Bytes;
 use tidewater_protocol::Span;
 use tidewater_protocol::block::{BlockId, BlockServiceError, PAGE_BYTES};
+use tidewater_protocol::volume::Geometry;
 
 use crate::cross_checksum::hash_count;
 use crate::hash_tree::{self, GROUP_PAGES, Hash};
@@ -301,6 +302,17 @@ impl Block {
         data: Bytes,
     ) -> Result<Block, BlockServiceError> {
         Pages::check_authentic(id, id.span.pages(), sums, data).map(Block)
+    }
+
+    /// The CRC32C of the span's bytes in it, unless its padding is not zeros. A parity block has none of either.
+    pub fn crc32c_of_text(&self) -> Option<u32> {
+        let BlockId { span, index } = self.id;
+        if span.geometry != Geometry::Copies && usize::from(index) >= span.geometry.data() {
+            return Some(0);
+        }
+        let start = usize::from(index) % span.geometry.data() * self.data.len();
+        let len = (span.len as usize).saturating_sub(start).min(self.data.len());
+        self.data[len..].iter().all(|&byte| byte == 0).then(|| self.crc32c_after(0, len))
     }
 
     /// Like [`Pages::authenticate`].

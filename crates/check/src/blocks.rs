@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_blocks::{Block, CodedSpan};
+use tidewater_blocks::{crc32c_extend, pieces};
 use tidewater_client::{Client, Result};
-use tidewater_protocol::block::{BlockId, BlockServiceError, ReadBlock, SpanId};
+use tidewater_protocol::block::{BlockId, BlockServiceError, ReadBlock, SpanId, VerifyBlock};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::volume::{DiskAt, Geometry, GetVolumes, Site, Volume};
-use tidewater_protocol::{FileId, GroupId, NodeId, RegionId, RpcError, Span, VolumeId};
+use tidewater_protocol::{FileId, GroupId, NodeId, NodeKind, RegionId, RpcError, Span, VolumeId};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,8 +18,9 @@ use crate::{Damage, Depth, Problem, Scope};
 
 pub const SPANS_AT_ONCE: usize = 512;
 
-/// The most bytes of spans that are being read whole. Their parity comes on top.
-const BYTES_AT_ONCE: usize = 128 << 20;
+/// The most bytes of spans that are being read whole, for each storage node of the region, and for the smallest region.
+const BYTES_AT_ONCE_FOR_A_NODE: usize = 8 << 20;
+const LEAST_BYTES_AT_ONCE: usize = 128 << 20;
 
 /// How long a storage node has for one block, and the pause when it says that it is busy.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -51,7 +52,9 @@ pub struct Visitor<'a> {
 
 impl<'a> Visitor<'a> {
     pub fn new(client: &'a Client, scope: Scope<'a>) -> Visitor<'a> {
-        let (turns, room) = (Semaphore::new(SPANS_AT_ONCE), Semaphore::new(BYTES_AT_ONCE));
+        let nodes = client.map().nodes_in(client.region(), NodeKind::Storage).count();
+        let room = Semaphore::new(LEAST_BYTES_AT_ONCE.max(nodes * BYTES_AT_ONCE_FOR_A_NODE));
+        let turns = Semaphore::new(SPANS_AT_ONCE);
         Visitor { client, scope, turns, room, volumes: Mutex::default(), silent: None }
     }
 
@@ -186,25 +189,22 @@ impl<'a> Visitor<'a> {
             .await;
         let reads =
             site.disks.iter().enumerate().map(|(index, &at)| self.block(at, span.block(index)));
-        let (mut blocks, mut damage) = (Vec::new(), Vec::new());
+        let (mut crcs, mut damage) = (Vec::new(), Vec::new());
         for read in join_all(reads).await {
             match read {
-                Ok(block) => blocks.extend(block),
+                Ok(crc) => crcs.push(crc),
                 Err(found) => damage.push(found),
             }
         }
-        if blocks.len() == span.geometry.width() && !fit_together(span, &blocks) {
+        if self.scope.depth == Depth::Contents && damage.is_empty() && !fit_together(span, &crcs) {
             damage.push(Damage::Inconsistent);
         }
         damage
     }
 
-    /// The block, if its contents are wanted.
-    async fn block(&self, at: DiskAt, block: BlockId) -> Result<Option<Block>, Damage> {
-        let (index, mut pages) = (usize::from(block.index), block.span.pages());
-        if self.scope.depth == Depth::Presence {
-            pages.start = pages.end - 1;
-        }
+    /// If contents are looked at, the answer to a [`VerifyBlock`]. The block itself stays where it is.
+    async fn block(&self, at: DiskAt, block: BlockId) -> Result<Option<u32>, Damage> {
+        let (index, pages) = (usize::from(block.index), block.span.pages());
         let map = self.client.map();
         let node = map.nodes.get(&at.node).ok_or(Damage::Silent(index))?;
         if self.silent.as_ref().is_some_and(|it| it.lock().contains(&at.node)) {
@@ -212,24 +212,27 @@ impl<'a> Visitor<'a> {
         }
         let asked = Instant::now();
         let peer = self.client.peers().node(at.node, &node.address);
-        let call = ReadBlock { disk: at.disk, block, pages };
+        let ask = async || match self.scope.depth {
+            Depth::Contents => peer.call(&VerifyBlock { disk: at.disk, block }).await,
+            _ => {
+                let call = ReadBlock { disk: at.disk, block, pages: pages.end - 1..pages.end };
+                Ok(peer.call_with(&call, Default::default()).await?.0.map(|_| None))
+            }
+        };
         let read = async {
             loop {
-                match peer.call_with(&call, Default::default()).await {
+                match ask().await {
                     Err(RpcError::Busy) => sleep(BUSY_PAUSE).await,
                     reply => return reply,
                 }
             }
         };
         match timeout(TIMEOUT, read).await {
-            Ok(Ok((Ok(_), _))) if self.scope.depth == Depth::Presence => Ok(None),
-            Ok(Ok((Ok(sums), data))) => {
-                Block::check(block, sums, data).map(Some).map_err(|_| Damage::Damaged(index))
-            }
-            Ok(Ok((Err(BlockServiceError::Missing | BlockServiceError::NoSuchDisk), _))) => {
+            Ok(Ok(Ok(crc))) => Ok(crc),
+            Ok(Ok(Err(BlockServiceError::Missing | BlockServiceError::NoSuchDisk))) => {
                 Err(Damage::Missing(index))
             }
-            Ok(Ok((Err(_), _))) => Err(Damage::Damaged(index)),
+            Ok(Ok(Err(_))) => Err(Damage::Damaged(index)),
             Ok(Err(_)) | Err(_) => {
                 if let Some(silent) = self.silent.as_ref().filter(|_| asked.elapsed() >= LONG_WAIT)
                 {
@@ -241,9 +244,12 @@ impl<'a> Visitor<'a> {
     }
 }
 
-/// Whether coding the span again from its data blocks gives every block, and the span's digest.
-fn fit_together(span: SpanId, blocks: &[Block]) -> bool {
-    let data: Vec<_> = blocks[..span.geometry.data()].iter().map(|it| it.data().clone()).collect();
-    CodedSpan::from_data_blocks(span, &data)
-        .is_ok_and(|coded| coded.blocks() == blocks && coded.matches_digest())
+/// Whether each block is the one that the span's digest names, and their bytes add up to the span's CRC. That the parity
+/// agrees with the data follows from the digest (`tidewater_blocks::cross_checksum`).
+fn fit_together(span: SpanId, crcs: &[Option<u32>]) -> bool {
+    let whole = pieces(span, 0..span.len as usize).try_fold(0, |head, piece| {
+        let (len, crc) = (piece.bytes.len() as u32, crcs[piece.index]?);
+        Some(crc32c_extend(head, Span { len, crc, ..span.span() }))
+    });
+    crcs.iter().all(Option::is_some) && whole == Some(span.crc)
 }

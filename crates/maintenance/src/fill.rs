@@ -11,7 +11,6 @@ use tidewater_protocol::losses::ReportLosses;
 use tidewater_protocol::volume::{DiskAt, Epoch, Site};
 
 use crate::inventory::Inventory;
-use crate::records::names;
 use crate::worker::{Maintenance, Place, TaskError};
 
 /// How many blocks of one volume are restored at once.
@@ -120,7 +119,7 @@ impl Maintenance {
         };
         let Err(setback) = nearby else { return Ok(None) };
         let origin = match self.records(vec![span.file]).await?.get(&span.file) {
-            Some(layout) if names(layout, span) => layout.origin,
+            Some(layout) if span.is_in(layout) => layout.origin,
             // Its writer went on in another volume.
             Some(_) => return Ok(None),
             // A span that a writer was promised is on every disk. One that is not was cut short, or

@@ -20,7 +20,6 @@ use tidewater_protocol::{DiskId, GroupId, NodeId, VolumeId};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Lane;
-use crate::records::names;
 use crate::worker::{Maintenance, TaskError};
 
 /// How often a disk looks for volumes whose sites have changed.
@@ -252,7 +251,7 @@ impl Maintenance {
     ) -> Result<(), TaskError> {
         let records =
             self.records(strays.iter().map(|(block, _)| block.span.file).collect()).await?;
-        let is_saved = |span: SpanId| records.get(&span.file).is_some_and(|it| names(it, span));
+        let is_saved = |span: SpanId| records.get(&span.file).is_some_and(|it| span.is_in(it));
         let others = strays.iter().map(|(block, _)| block.span).filter(|&span| !is_saved(span));
         let (abandoned, unrecorded): (Vec<_>, _) =
             others.partition(|span| records.contains_key(&span.file));

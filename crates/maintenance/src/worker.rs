@@ -21,8 +21,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::ages::Postdated;
 use crate::courier::SpanFetcher;
+use crate::detour::Fills;
 use crate::heartbeats::Heartbeats;
 use crate::lending::Lending;
+use crate::long_link::LongLinks;
 use crate::mirror::VolumeCache;
 use crate::node::NewDisks;
 use crate::pace::Throttle;
@@ -73,6 +75,8 @@ pub struct DiskProgress {
     pub occasion: Option<Occasion>,
     /// The last of those after which the disk has been compared with its peers.
     pub checked: Option<Occasion>,
+    /// How often it has been found to be an older copy of itself.
+    pub rollbacks: u32,
     /// When the volume that has waited longest for its scrub had its last one.
     pub oldest_scrub: Option<Time>,
     /// Until when it is reported as [stalled](DiskReport::is_stalled).
@@ -103,6 +107,8 @@ pub struct Maintenance {
     pub behind_users: BlockIo,
     pub mirror: VolumeCache,
     pub courier: SpanFetcher,
+    pub links: LongLinks,
+    pub fills: Fills,
     pub lending: Lending,
     pub slices: SliceCache,
     pub pace: Throttle,
@@ -131,6 +137,8 @@ impl Maintenance {
             region: client.region(),
             mirror: VolumeCache::new(node),
             courier: SpanFetcher::new(),
+            links: LongLinks::default(),
+            fills: Fills::default(),
             lending: Lending::new(),
             slices: SliceCache::new(),
             pace: Throttle::new(storage.clone()),

@@ -9,7 +9,8 @@ use tidewater_blocks::{Block, Disk, cross_checksum};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::block::{
     BlockServiceError, ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, ListVolumes, Listing,
-    PAGE_BYTES, ReadBehindUsers, ReadBlock, ReplaceBlock, ReportDamage, TryReadBlock, WriteBlock,
+    PAGE_BYTES, ReadBehindUsers, ReadBlock, ReplaceBlock, ReportDamage, TryReadBlock, VerifyBlock,
+    WriteBlock,
 };
 use tidewater_protocol::node::{AskPast, Past};
 use tidewater_protocol::volume::{Epoch, Geometry};
@@ -55,6 +56,7 @@ impl Storage {
             .on_with(self, Storage::try_read)
             .on_with(self, Storage::read_behind_users)
             .on(self, Storage::confirm)
+            .on(self, Storage::verify)
             .on(self, Storage::confirm_all)
             .on_with(self, Storage::read_all)
             .on(self, Storage::store_all)
@@ -201,6 +203,10 @@ impl Storage {
         let drive = self.drive(disk, urgency).ok().filter(|_| pages.len() <= MAX_PROMPT_PAGES);
         let read = match drive.and_then(|drive| drive.disk.read_cached(block, &pages)) {
             Some(cached) => Ok(cached),
+            // Another region reads a block in pieces, which should not each cost a seek.
+            None if urgency == Urgency::Background => {
+                self.on_disk(disk, urgency, move |disk| disk.read_ahead(block, pages)).await
+            }
             None => self.on_disk(disk, urgency, move |disk| disk.read(block, pages)).await,
         };
         Ok(match read {
@@ -227,6 +233,14 @@ impl Storage {
         let work = move |disk: &Disk| disk.confirm(call.block, call.epoch);
         // Boxed, since a batch has hundreds of these futures, and few get this far.
         Box::pin(self.on_disk(call.disk, urgency, work)).await
+    }
+
+    async fn verify(self: Arc<Self>, _: Context, call: VerifyBlock) -> Answer<Option<u32>> {
+        let work = move |disk: &Disk| {
+            let read = disk.read_block(call.block)?;
+            Ok(read.authenticate().ok().and_then(|block| block.crc32c_of_text()))
+        };
+        Ok(self.on_disk(call.disk, Urgency::Read, work).await)
     }
 
     async fn enforce(self: Arc<Self>, context: Context, call: EnforceEpoch) -> Answer<Epoch> {

@@ -15,7 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
 use super::ledger::{Ledger, Witness};
-use crate::applier::{Batch, Progress};
+use crate::applier::{Batch, Outcome, Progress, Runner};
 use crate::group::Shared;
 use crate::job::Job;
 use crate::links::TICK;
@@ -23,7 +23,7 @@ use crate::memory::MemoryDisks;
 use crate::message::{Envelope, Message};
 use crate::node::{CHECK_PERIOD, Node};
 use crate::reads::{Ask, RETRY_PERIOD, ReadIndexResponse, Reads, RoundId};
-use crate::{Config, Disks, Limits, Placement};
+use crate::{Config, Disks, EpochConfig, Limits, Placement};
 
 /// The true wall time when a test starts.
 pub const EPOCH: Date = Date(1_800_000_000_000_000_000);
@@ -99,6 +99,8 @@ pub struct Server {
     /// As when others have lost their route to it. Its own calls are still answered.
     pub gets_no_envelopes: bool,
     pub wall_error_s: i64,
+    /// Whether it is outside the primary region, where its tide mark is zero at each start.
+    pub has_tide_mark: bool,
     /// Added to each envelope to or from it, and to each job.
     pub distance_ms: u64,
     pub disk_delay_ms: u64,
@@ -129,6 +131,7 @@ pub struct Process {
     /// Batches that will run in the next turn, and those that have run, with when the node will hear.
     batches: Vec<Batch<Ledger>>,
     applied: Vec<(u64, Result<Vec<Progress>, KvError>)>,
+    cold_batches: Vec<Batch<Ledger>>,
     next_tick_ms: u64,
 }
 
@@ -180,7 +183,10 @@ impl Cluster {
             founding,
             may_found: self.may_found,
             has_witnesses: false,
-            epoch: Default::default(),
+            epoch: EpochConfig {
+                holds_flushes: self.server(id).has_tide_mark,
+                ..Default::default()
+            },
             limits: self.limits,
         };
         let (disks, shared) = (self.server(id).disks.open(), Arc::new(Shared::new()));
@@ -188,7 +194,7 @@ impl Cluster {
         let node = Node::recover(&config, &disks, boot, shared.clone(), load).unwrap();
         let (inbox, jobs, next_tick_ms) = (Vec::new(), Vec::new(), self.now_ms);
         let reads = Arc::new(Reads::new(NodeId(id)));
-        let (readers, batches, applied) = Default::default();
+        let (readers, batches, applied, cold_batches) = Default::default();
         let server = self.server(id);
         server.process = Some(Process {
             node,
@@ -201,6 +207,7 @@ impl Cluster {
             jobs,
             batches,
             applied,
+            cold_batches,
             next_tick_ms,
         });
         server.is_paused = false;
@@ -281,7 +288,9 @@ impl Server {
     ) -> Result<(), KvError> {
         let Some(process) = &mut self.process else { return Ok(()) };
         process.confirm(id, now_ms, sent);
-        let Process { node, disks, inbox, jobs, batches, applied, next_tick_ms, .. } = process;
+        let Process {
+            node, disks, inbox, jobs, batches, applied, cold_batches, next_tick_ms, ..
+        } = process;
         let wall = Date(EPOCH.0 + (now_ms as i64 + self.wall_error_s * 1000) * 1_000_000);
         let is_stuck = |job: &Job| match job {
             Job::WriteLog(..) | Job::WriteMark(_) => self.is_log_stuck,
@@ -297,6 +306,9 @@ impl Server {
         }
         for (_, progress) in applied.extract_if(.., |(due_ms, _)| *due_ms <= now_ms) {
             node.handle_applied(progress?)?;
+        }
+        for batch in cold_batches.extract_if(.., |_| !self.are_reads_stuck) {
+            node.handle_progress(batch.run()?)?;
         }
         for Parcel { from, content, .. } in inbox.drain(..) {
             let Content::Envelope(envelope) = content else { unreachable!("taken to confirm") };
@@ -314,7 +326,9 @@ impl Server {
         node.turn();
         while let Some(batch) = node.poll_batch() {
             if node.is_small(&batch) {
-                node.handle_applied(batch.run()?)?;
+                let Outcome { progress, cold } = batch.run_resident(Runner::Driver)?;
+                cold_batches.extend(cold);
+                node.handle_applied(progress)?;
                 node.turn();
             } else {
                 batches.push(batch);

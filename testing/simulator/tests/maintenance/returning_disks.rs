@@ -1,6 +1,9 @@
 //! Disks that come back with their own ids, but older than they were, or in other machines.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -761,5 +764,52 @@ fn a_disk_that_fails_while_its_node_starts_serves_again_once_it_works() {
         let status = shelf.client(EAST).status().await.map_err(violation)?;
         assert_eq!(status.degraded_volumes(EAST), Some(0), "the disk is still left out");
         Ok(())
+    });
+}
+
+/// The records of one shard fill three pages, and only the youngest files are lost.
+#[test]
+fn a_long_audit_is_shared_and_goes_on_where_a_setback_stopped_it() {
+    check(0..1, without_scrub(shape(1, 4)), async |shelf| {
+        let (nodes, client) = (shelf.nodes(EAST), shelf.client(EAST));
+        let write = async |name: usize, spans: usize| {
+            let mut writer = client.create(format!("/{name}.spans")).await?;
+            for _ in 0..spans {
+                writer.write(vec![7; 1100]).await.and(writer.flush().await)?;
+            }
+            writer.close().await.map(drop)
+        };
+        for name in 0..2 {
+            write(name, 512).await.map_err(violation)?;
+        }
+        pass_s(2).await;
+        let older = snapshot(shelf, &nodes);
+        write(2, 3).await.map_err(violation)?;
+        pass_s(2).await;
+
+        let [confirms, sifts] = [(); 2].map(|()| Arc::<AtomicUsize>::default());
+        for node in &nodes {
+            let counts =
+                [(Method::ConfirmBlock, confirms.clone()), (Method::SiftRecords, sifts.clone())];
+            node.machine.tamper(move |frame| {
+                counts
+                    .iter()
+                    .filter(|it| it.0 as u8 == frame.method)
+                    .for_each(|it| _ = it.1.fetch_add(1, Relaxed));
+            });
+        }
+        let newer = swap_disks(shelf, &nodes, &older);
+        while sifts.load(Relaxed) == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let no_records =
+            shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ListRecords));
+        pass_s(20).await;
+        shelf.world.mend(no_records);
+        until_health(shelf, EAST, |health| health.lost_spans > 0).await?;
+        // Had it started over, the three blocks of each span of the first page would have been asked for again.
+        let (confirms, sifts) = (confirms.load(Relaxed), sifts.load(Relaxed));
+        assert!(sifts >= 2 && (3 * 1024..3 * 1400).contains(&confirms), "{sifts} {confirms}");
+        lose_and_regain(shelf, 3, &newer).await
     });
 }
