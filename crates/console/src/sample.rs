@@ -71,7 +71,7 @@ impl Sampler {
         });
         let (health, vitals, disks) =
             tokio::join!(examine(client), join_all(vitals), join_all(disks));
-        let Health { status, troubles } = health?;
+        let Health { status, troubles, .. } = health?;
         let vitals = vitals.into_iter().flatten().collect();
         Ok(Arc::new(Sample {
             taken: Instant::now(),

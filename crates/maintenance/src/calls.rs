@@ -138,21 +138,21 @@ impl Maintenance {
     where
         F: Future<Output = Result<T, BlockError>>,
     {
-        for _ in 0..BUSY_ATTEMPTS {
-            self.require_heard(node)?;
-            let answer = tokio::select! {
-                biased;
-                answer = call() => answer,
-                () = self.until_lost(node) => Err(RpcError::Lost.into()),
-            };
-            match answer {
-                Ok(reply) => return Ok(reply),
-                Err(BlockError::Refused(refusal)) => return Err(refusal.into()),
-                Err(BlockError::Failed(RpcError::Busy)) => sleep(BUSY_PAUSE).await,
-                Err(BlockError::Failed(failure)) => return Err(failure.into()),
-            }
+        self.while_heard(node, while_busy(call)).await
+    }
+
+    /// Gives `work` up if `node` is silent.
+    pub async fn while_heard<T>(
+        &self,
+        node: NodeId,
+        work: impl Future<Output = Result<T, TaskError>>,
+    ) -> Result<T, TaskError> {
+        self.require_heard(node)?;
+        tokio::select! {
+            biased;
+            answer = work => answer,
+            () = self.until_lost(node) => Err(RpcError::Lost.into()),
         }
-        Err(RpcError::Busy.into())
     }
 
     /// Waits until the registry's word is enough to give up on a node. One far away may only have had
@@ -172,4 +172,20 @@ impl Maintenance {
             }
         }
     }
+}
+
+/// Makes a call about a block, and again while its node is busy.
+pub async fn while_busy<T, F>(call: impl Fn() -> F) -> Result<T, TaskError>
+where
+    F: Future<Output = Result<T, BlockError>>,
+{
+    for _ in 0..BUSY_ATTEMPTS {
+        match call().await {
+            Ok(reply) => return Ok(reply),
+            Err(BlockError::Refused(refusal)) => return Err(refusal.into()),
+            Err(BlockError::Failed(RpcError::Busy)) => sleep(BUSY_PAUSE).await,
+            Err(BlockError::Failed(failure)) => return Err(failure.into()),
+        }
+    }
+    Err(RpcError::Busy.into())
 }

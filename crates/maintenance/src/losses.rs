@@ -1,9 +1,9 @@
 //! Following up a region's losses: trying its lost spans again, and comparing its suspect volumes with
 //! the records of files. `tidewater_protocol::losses` says how they come about.
 //!
-//! One node of the region does this. All that it finds goes into the registry's log.
+//! One node of the region does this, with others' help in the [audit](crate::audit). All that it finds goes into the registry's log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,12 +11,13 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tidewater_protocol::block::{BlockServiceError, SpanId};
 use tidewater_protocol::fetch::claim;
-use tidewater_protocol::losses::{ListLosses, ListRecords, Losses, ReportLosses, Suspicion};
+use tidewater_protocol::losses::{ListLosses, Losses, ReportLosses, Suspicion};
 use tidewater_protocol::upkeep::{Task, Upkeep};
 use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{FileId, GroupId, NodeKind, RegionId, ShardId, Time, Timed, VolumeId};
+use tidewater_protocol::{GroupId, NodeKind, ShardId, Time, Timed};
 use tokio::time::{Instant, sleep};
 
+use crate::audit::{Audit, Bookmarks};
 use crate::calls::Lane;
 use crate::worker::{Maintenance, TaskError};
 
@@ -26,20 +27,10 @@ const REST_PER_WORK: u32 = 9;
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// How many spans are asked about at once. Those that are read whole also wait for memory.
-const SPANS_AT_ONCE: usize = 64;
+pub const SPANS_AT_ONCE: usize = 64;
 
 /// How many shards are told of an audit at once. A guess: each takes a round trip to the primary.
 const SHARDS_AT_ONCE: usize = 64;
-
-/// What an audit finds of one span.
-enum Found {
-    NoLoss,
-    /// It can be read, but a disk lacks its block, or does not answer.
-    Incomplete,
-    /// It cannot be read without disks that do not answer.
-    TooFewAnswers,
-    Lost,
-}
 
 impl Maintenance {
     /// Logs a report, unless it is of nothing.
@@ -64,11 +55,12 @@ impl Maintenance {
     /// Follows up the region's losses whenever that is this node's job, for good.
     pub async fn follow_losses(self: Arc<Self>) {
         self.mirror.caught_up().await;
+        let mut bookmarks = Bookmarks::default();
         loop {
             let (began, map) = (Instant::now(), self.client.map());
             let mut rest_per_work = REST_PER_WORK;
             if self.speaks_for_region() {
-                match self.pass_over_losses().await {
+                match self.pass_over_losses(&mut bookmarks).await {
                     // What was reported during the pass, or by it, must not wait for long.
                     Ok(true) => rest_per_work = 0,
                     Ok(false) => {}
@@ -81,7 +73,7 @@ impl Maintenance {
     }
 
     /// Returns whether it has cleared anything, and found nothing that will have to be looked for again.
-    async fn pass_over_losses(&self) -> Result<bool, TaskError> {
+    async fn pass_over_losses(&self, bookmarks: &mut Bookmarks) -> Result<bool, TaskError> {
         let Timed { time, value: Losses { spans, mut suspect, lost_everywhere, incomplete } } =
             self.client.call_replica(GroupId::Registry, &ListLosses(self.region)).await?;
         let mut report = ReportLosses::new(self.region);
@@ -136,12 +128,12 @@ impl Maintenance {
         };
         stream::iter(shards.all()).for_each_concurrent(SHARDS_AT_ONCE, tell).await;
 
-        let mut report = ReportLosses::new(self.region);
-        report.cleared.suspect = suspect.clone();
-        for shard in shards.all() {
-            let call = ListRecords { shard, seen: time, suspected, from: None };
-            self.audit_shard(call, &suspect, &spans, &mut report).await?;
-        }
+        let (report, troubled) = (ReportLosses::new(self.region), BTreeSet::new());
+        let (worker, lost, seen) = (self, &spans, time);
+        let audit =
+            Audit { worker, suspect: &suspect, lost, seen, suspected, bookmarks, report, troubled };
+        let report = audit.run().await?;
+        *bookmarks = Bookmarks::default();
         self.report_late_audits(&report.cleared.suspect).await?;
         let is_clean = report.lost.is_empty() && report.cleared.suspect == suspect;
         self.report_losses(&report).await.map(|()| is_clean)
@@ -196,73 +188,5 @@ impl Maintenance {
             }
         };
         self.pace.at_once(id, work).await
-    }
-
-    /// Looks for every span that the files of the `call`'s shard have in the `suspect` volumes.
-    async fn audit_shard(
-        &self,
-        mut call: ListRecords,
-        suspect: &BTreeMap<VolumeId, Suspicion>,
-        lost: &BTreeSet<SpanId>,
-        report: &mut ReportLosses,
-    ) -> Result<(), TaskError> {
-        let shard = call.shard.into();
-        let copied_late = self.client.call_replica(shard, &call).await?.copied_late;
-        let born_from = suspect.values().map(|it| it.born_from).min().flatten();
-        let born_from = born_from.filter(|&born| born > copied_late);
-        call.from = born_from.map(|born| FileId::new(ShardId(0), born, 0));
-        loop {
-            let page = self.client.call_replica(shard, &call).await?;
-            let mut spans = Vec::new();
-            for (file, layout) in page.files {
-                let all = layout.spans.into_iter().enumerate();
-                let covers = |it: &Suspicion| it.born_from <= Some(file.born().max(copied_late));
-                for (number, span) in all.filter(|it| suspect.get(&it.1.volume).is_some_and(covers))
-                {
-                    let (geometry, _) = self.mirror.site(span.volume, self.region)?;
-                    spans.push((SpanId::new(file, number, span, geometry), layout.origin));
-                }
-            }
-            let look = |(span, origin)| async move { (span, self.look_for(span, origin).await) };
-            let mut looks = stream::iter(spans).map(look).buffer_unordered(SPANS_AT_ONCE);
-            while let Some((span, found)) = looks.next().await {
-                match (found?, suspect[&span.volume].born_from) {
-                    (Found::NoLoss, _) => {}
-                    // It is tried again as a lost span. If it is beyond repair, listing it would lead to audits without end.
-                    (Found::Incomplete, _) if lost.contains(&span) => {}
-                    // The oldest span is enough to have the others looked for again.
-                    (Found::Incomplete, _) => {
-                        let listed = report.incomplete.iter().find(|it| it.volume == span.volume);
-                        let listed = listed.copied().unwrap_or(span);
-                        report.incomplete.remove(&listed);
-                        report.incomplete.insert(span.min(listed));
-                    }
-                    // After a power cut, disks come back one by one.
-                    (Found::TooFewAnswers, Some(_)) => {
-                        report.cleared.suspect.remove(&span.volume);
-                    }
-                    (Found::TooFewAnswers | Found::Lost, _) => report.add_lost(span),
-                }
-            }
-            let Some(next) = page.next else { return Ok(()) };
-            call.from = Some(next);
-        }
-    }
-
-    /// Has the span made whole if it can be, and says whether it can then be read.
-    async fn look_for(&self, span: SpanId, origin: RegionId) -> Result<Found, TaskError> {
-        let is_whole = self.holding(span, self.region).await.is_whole();
-        if is_whole || self.send_for(span, origin).await.is_ok() {
-            return Ok(Found::NoLoss);
-        }
-        let holding = self.holding(span, self.region).await;
-        // Its file may have been purged since the page was read.
-        if holding.is_whole() || self.origin_if_saved(span).await?.is_none() {
-            return Ok(Found::NoLoss);
-        }
-        if holding.is_readable(span) {
-            return Ok(Found::Incomplete);
-        }
-        Ok(if holding.may_be_readable(span) { Found::TooFewAnswers } else { Found::Lost })
     }
 }

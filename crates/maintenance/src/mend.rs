@@ -11,7 +11,6 @@ use tidewater_protocol::{DiskId, RegionId};
 use tokio::time::sleep;
 
 use crate::calls::Lane;
-use crate::records::names;
 use crate::worker::{Maintenance, Place, TaskError};
 
 /// How often failed mends are reported. It is as often as losses are followed up.
@@ -42,8 +41,7 @@ impl Maintenance {
             };
             let mut report = ReportLosses::new(self.region);
             // Following up a file that is still open would fence it.
-            let is_saved =
-                |span: &&SpanId| saved.get(&span.file).is_some_and(|it| names(it, **span));
+            let is_saved = |span: &&SpanId| saved.get(&span.file).is_some_and(|it| span.is_in(it));
             report.incomplete.extend(spans.iter().filter(is_saved));
             if self.report_losses(&report).await.is_ok() {
                 self.unmended.lock().retain(|span| !spans.contains(span));

@@ -204,6 +204,22 @@ pub struct Fates {
 }
 call!(Fates => Vec<Option<Layout>>);
 
+/// Asks of each span whether its file's record names it. Nothing means that the answering replica has no such record,
+/// which allows erasing nothing. Unlike that to [`Fates`], the reply does not grow with the files.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AreNamed {
+    /// The home of all their files.
+    pub shard: ShardId,
+    /// The spans. Those of one file should follow each other.
+    pub spans: Vec<crate::block::SpanId>,
+}
+call!(AreNamed => Vec<Option<bool>>);
+
+impl AreNamed {
+    /// The most spans in one call.
+    pub const MAX_SPANS: usize = 128;
+}
+
 /// Asks which of these files can never be saved, as far as the answering replica has got: they are fenced, or were purged
 /// while they were young. It allows erasing nothing, but says that a [`Task::Fence`] would hurt no writer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

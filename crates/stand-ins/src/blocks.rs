@@ -54,7 +54,7 @@ pub fn routes(node: &Arc<StandIn>, router: &mut Router) {
 
 /// The whole span is read and coded again, since the block that is asked for may be in a rack that is lost.
 async fn fetch(node: Arc<StandIn>, _: Context, call: FetchBlock) -> Result<Pages, RpcError> {
-    let (FetchBlock { origin, block, pages }, client) = (call, &node.client);
+    let (FetchBlock { origin, block, pages, .. }, client) = (call, &node.client);
     let (span, map) = (block.span, client.map());
     let volume = node.table.get(span.volume).ok_or(RpcError::Busy)?;
     let site = volume.sites.get(&origin).filter(|_| block.is_valid()).ok_or(RpcError::Busy)?;

@@ -51,7 +51,7 @@ impl WaitHealthy {
             let mut troubles: Vec<_> =
                 absent.iter().map(|(name, _)| format!("{name} does not answer")).collect();
             match status {
-                Ok(Health { status, troubles: found }) => {
+                Ok(Health { status, troubles: found, .. }) => {
                     troubles.extend(troubles_in(&status, &down, &mut goals));
                     troubles.extend(found.iter().filter_map(|it| self.failure(it)));
                 }

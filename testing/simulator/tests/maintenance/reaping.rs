@@ -1,6 +1,9 @@
 //! Reaping takes all that is dead, and nothing that lives.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use clap::ValueEnum;
@@ -10,7 +13,7 @@ use tidewater_client::{Client, Error, FsError, Listing, Onto, Writer};
 use tidewater_consensus::memory::Image;
 use tidewater_protocol::block::{EraseBlocks, ReportDamage, SpanId};
 use tidewater_protocol::registry::StoragePolicy;
-use tidewater_protocol::upkeep::{GiveUp, Task, Upkeep};
+use tidewater_protocol::upkeep::{AreNamed, GiveUp, Task, Upkeep};
 use tidewater_protocol::volume::{DiskAt, GetVolumes};
 use tidewater_protocol::{
     Contents, Entry, File, GroupId, Method, NodeId, NodeKind, NumberedSpan, RegionId, Role, Time,
@@ -482,6 +485,46 @@ fn a_block_that_is_mended_just_after_its_erasure_is_erased_again() {
         holder.notify(&ReportDamage { disk, block });
         pass_s(20).await;
         assert_eq!(shelf.blocks(EAST).len(), 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_restart_does_not_ask_again_about_blocks_that_were_swept_but_a_rollback_does() {
+    const SPANS: usize = 300;
+    let mut shape = hasty(shape(1, 3));
+    (shape.care.scrub_period, shape.care.abandon_after) =
+        (StoragePolicy::DEFAULT.scrub_period, 3 * ABANDON_AFTER);
+    check(0..1, shape, async |shelf| {
+        let asked = Arc::<AtomicUsize>::default();
+        for node in shelf.cluster.nodes(EAST, NodeKind::Meta) {
+            let asked = asked.clone();
+            let count =
+                move |method| asked.fetch_add((method == Method::AreNamed as u8).into(), Relaxed);
+            node.machine.tamper(move |frame| _ = count(frame.method));
+        }
+        let mut writer = shelf.client(EAST).create("/spans").await.map_err(violation)?;
+        for _ in 0..SPANS {
+            writer.write(vec![7; 100]).await.and(writer.flush().await).map_err(violation)?;
+        }
+        writer.close().await.map_err(violation)?;
+        sleep(5 * ABANDON_AFTER).await;
+        assert!(asked.swap(0, Relaxed) >= 3, "no sweep has come by");
+
+        let node = &shelf.nodes(EAST)[0];
+        node.machine.stop(Death::PowerCut);
+        let image = shelf.disk(node).copy();
+        node.start();
+        sleep(2 * ABANDON_AFTER).await;
+        assert_eq!(asked.load(Relaxed), 0);
+
+        shelf.add(EAST, 3).await?;
+        pass_s(3).await;
+        node.machine.stop(Death::PowerCut);
+        shelf.disk(node).restore(&image);
+        node.start();
+        pass_s(10).await;
+        assert!(asked.load(Relaxed) >= SPANS.div_ceil(AreNamed::MAX_SPANS));
         Ok(())
     });
 }
