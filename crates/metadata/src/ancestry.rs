@@ -162,7 +162,7 @@ impl Node {
         context: Context,
         query: Q,
     ) -> Result<Answer<Q::Value>, RpcError> {
-        let answer = self.query(&context, &query).await?;
+        let answer = self.query_reusing(&context, &query, true).await?;
         self.if_reachable(&context, query.scope(), answer).await
     }
 

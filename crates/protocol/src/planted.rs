@@ -24,6 +24,8 @@ pub enum Bug {
     TakeSilenceForRefusal,
     /// The calls of a held batch go by the ask before that of their batch.
     ShareEarlierAsk,
+    /// A read counts a confirmation from before its path was found, though the path is newer than its replica.
+    ConfirmBeforeNewPath,
     /// A directory stays in the flat index although one of its rows is written.
     KeepChangedDirectory,
     /// A repeated request is run again.

@@ -14,9 +14,11 @@ use tidewater_kv::{KvError, State};
 use tidewater_namespace::coordinator;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::by_path::{ByPath, Link, PathRead, Walked, follow};
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::read::{Answer, List, Lookup, Resolve, Scope, When};
 use tidewater_protocol::{
-    DirId, FsError, GroupId, MAX_DEPTH, Name, Resolved, Role, RpcError, Time, Timed, call,
+    DirId, FsError, GroupId, MAX_DEPTH, Name, Resolved, Role, RpcError, ShardId, Time, Timed, User,
+    call,
 };
 
 use crate::hindsight::PastRead;
@@ -53,6 +55,8 @@ pub struct Way {
     pub dirs: Timed<Vec<DirId>>,
     /// Whether it is from the known paths, so that the coordinator may know better.
     pub is_remembered: bool,
+    /// When the newest of its links was made.
+    pub since: Time,
 }
 
 /// Why a way is not at hand.
@@ -63,6 +67,10 @@ pub enum NoWay {
 }
 
 impl Way {
+    fn along(links: &[Link], user: &User, time: Time, is_remembered: bool) -> Way {
+        Way { dirs: follow(links, user, time), is_remembered, since: since(links) }
+    }
+
     /// The directory at the end of a path of that `depth`, if the way gets there and this node holds its shard.
     pub fn end(&self, node: &Node, depth: usize) -> Option<Resolved> {
         let dir = Resolved::along(self.dirs.clone());
@@ -73,6 +81,11 @@ impl Way {
     pub fn is_outdated_by<T>(&self, answer: &Answer<T>) -> bool {
         self.is_remembered && matches!(answer.value, Err(FsError::StalePath))
     }
+}
+
+/// When the newest of `links` was made.
+pub fn since(links: &[Link]) -> Time {
+    links.iter().map(|link| link.since).max().unwrap_or_default()
 }
 
 /// No path that is resolved for a read at `when` may be dated later than this.
@@ -122,12 +135,31 @@ impl Node {
             let Some(dir) = way.end(&self, names.len()) else {
                 return Ok(Walked { dirs: way.dirs, answer: None });
             };
+            let may_reuse = self.is_path_older_than_replica(way.since, self.shards.of(dir.id));
             read.scope_mut().dir = dir;
-            let answer = self.query(&context, &read).await?;
+            let answer = self.query_reusing(&context, &read, may_reuse).await?;
             if !way.is_outdated_by(&answer) {
                 return Ok(Walked { dirs: way.dirs, answer: Some(answer) });
             }
         }
+    }
+
+    /// Whether a read may count a confirmation of `shard` from before it found its path, which has stood `since` that time.
+    ///
+    /// Say that a file is saved in a directory after the confirmation, and the directory then moves to this path. A replica
+    /// that has neither would list the directory at a path where it never was without that file. But the move has an intent on
+    /// this shard, so a replica that has reached its time has all that came before. Outside the primary every read waits for that.
+    pub fn is_path_older_than_replica(&self, since: Time, shard: ShardId) -> bool {
+        !self.is_primary()
+            || since <= self.host.safe_time(shard.into())
+            || planted::is(Bug::ConfirmBeforeNewPath)
+    }
+
+    /// The shard that `names` lead to, unless a directory on the way has been moved.
+    pub fn expected_shard(&self, names: &[Name]) -> ShardId {
+        let cluster = self.map.read().cluster;
+        self.shards
+            .of(names.iter().fold(DirId::ROOT, |dir, name| dir.child(cluster, name.as_bytes(), 0)))
     }
 
     /// The way along `names`, if it is known, or this node has the coordinator's rows for it in memory. It waits for nothing.
@@ -144,9 +176,9 @@ impl Node {
         }
         let latest = latest_for_paths(present, *when)?;
         if let Some(chain) = self.paths.chain(names).filter(|chain| self.is_worth_trying(chain)) {
-            let dirs = follow(&chain.value, user, latest.min(chain.time));
-            if dirs.value.len() == names.len() {
-                return Ok(Ok(Way { dirs, is_remembered: true }));
+            let way = Way::along(&chain.value, user, latest.min(chain.time), true);
+            if way.dirs.value.len() == names.len() {
+                return Ok(Ok(way));
             }
         }
         let trace = |_: &_, state: &dyn State, time| trace_in(state, time, names, false);
@@ -156,7 +188,7 @@ impl Node {
             _ => return Ok(Err(NoWay::NotInMemory)),
         };
         self.paths.learn(names, &value.links, time);
-        Ok(Ok(Way { dirs: follow(&value.links, user, latest.min(time)), is_remembered: false }))
+        Ok(Ok(Way::along(&value.links, user, latest.min(time), false)))
     }
 
     /// Whether to use a known path without asking the coordinator. If this node holds the shard at
@@ -164,9 +196,8 @@ impl Node {
     /// so it trusts the path only for a part of the time that it had stood when the coordinator
     /// last had it.
     fn is_worth_trying(&self, Timed { time, value: links }: &Chain) -> bool {
-        let since = links.iter().map(|link| link.since).max().unwrap_or_default();
         links.last().is_some_and(|last| self.holds(self.shards.of(last.id)))
-            || self.now().since(*time) <= time.since(since) / STOOD_PER_TRUSTED
+            || self.now().since(*time) <= time.since(since(links)) / STOOD_PER_TRUSTED
     }
 
     /// The way along `names` as far as some replica of the coordinator has it.
@@ -193,8 +224,7 @@ impl Node {
                 self.paths.overhear(&names[..above.len()], above, &name, Timed { time, value });
             }
         }
-        let dirs = follow(&links, user, latest_for_paths(present, *when)?.min(time));
-        Ok(Way { dirs, is_remembered: false })
+        Ok(Way::along(&links, user, latest_for_paths(present, *when)?.min(time), false))
     }
 
     async fn trace_here(

@@ -72,6 +72,16 @@ impl Node {
         context: &Context,
         query: &Q,
     ) -> Result<Answer<Q::Value>, RpcError> {
+        self.query_reusing(context, query, false).await
+    }
+
+    /// The same for the call itself, which the read port may have confirmed before it left the call to its handler.
+    pub async fn query_reusing<Q: PastRead>(
+        &self,
+        context: &Context,
+        query: &Q,
+        may_reuse_confirmation: bool,
+    ) -> Result<Answer<Q::Value>, RpcError> {
         let role = &*context.role;
         let mut read = Read::begin(self, role, Present::of(self), query, Waits::ForLock)?;
         if !context.line.is_repeat() {
@@ -86,6 +96,8 @@ impl Node {
                 step => return Box::pin(self.finish_read(context, query, read, step)).await,
             }
             match self.is_primary() {
+                _ if may_reuse_confirmation
+                    && context.line.confirmed() == Some(read.shard.into()) => {}
                 true => self.host.confirm(read.shard.into()).await?,
                 false => self.confirm_mark().await?,
             }

@@ -13,7 +13,7 @@ use tidewater_net::datagram::{CallRef, News};
 use tidewater_net::{FastPath, Peer, PeerCall, Progress, Reply, decode_call};
 use tidewater_protocol::by_path::{ByPath, PathRead, Walked};
 use tidewater_protocol::read::{Answer, GetLayout, List, Lookup, Scope, StatDir, When};
-use tidewater_protocol::{FsError, Method, NodeId, Role, RpcError, Time, Timed, codec};
+use tidewater_protocol::{FsError, GroupId, Method, NodeId, Role, RpcError, Time, Timed, codec};
 use tokio::time::Instant;
 
 use super::index::{Hint, Indexed};
@@ -61,6 +61,8 @@ pub enum PortCall {
     DeadEnd(Way),
     /// A read by a path that has to be traced, while the coordinator is locked. It begins anew from its message.
     Untraced(Method, Vec<u8>),
+    /// A read by a path that only a handler can trace. The shard that it probably leads to is confirmed first, which is cheap here.
+    Unknown(GroupId, Confirmation),
     Layout(GetLayout),
     Ask(Ask),
     GetMark,
@@ -81,8 +83,9 @@ pub struct DirectoryRead<Q: PastRead> {
 #[derive(Clone, Copy)]
 struct Followed {
     hash: Option<PathHash>,
-    /// As in a [`Way`].
+    /// Both as in a [`Way`].
     is_remembered: bool,
+    since: Time,
 }
 
 /// Calls that wait for most of this node's replica set, who are the voters of every shard here unless the sets are changing.
@@ -114,7 +117,10 @@ impl PortReads {
         batch: Option<&HeldBatch>,
     ) -> Result<DirectoryRead<Q>, RpcError> {
         let read = Read::begin(&self.node, role, self.present, &query, Waits::Never)?;
-        let batch = batch.filter(|_| matches!(read.when, When::Latest { .. }));
+        // The batch's ask left before the path was found.
+        let may_share = matches!(read.when, When::Latest { .. })
+            && path.is_none_or(|it| self.node.is_path_older_than_replica(it.since, read.shard));
+        let batch = batch.filter(|_| may_share);
         let confirmation = batch.map(|it| it.confirmation.share());
         Ok(DirectoryRead { query, read, path, confirmation, confirmed_after: Duration::ZERO })
     }
@@ -134,7 +140,7 @@ impl PortReads {
             && let Some(dir) = path.resolve(&read.scope().user, latest)
         {
             read.scope_mut().dir = dir;
-            let path = Followed { hash, is_remembered: true };
+            let path = Followed { hash, is_remembered: true, since: path.since };
             return Ok(Some(call(self.begin_read(role, read, Some(path), batch)?)));
         }
         let ByPath::<R> { names, mut read } = decode_call(message)?;
@@ -143,7 +149,13 @@ impl PortReads {
             Err(NoWay::Locked) => {
                 return Ok(Some(PortCall::Untraced(R::BY_PATH, message.to_vec())));
             }
-            Err(NoWay::NotInMemory) => return Ok(None),
+            Err(NoWay::NotInMemory) => {
+                let shard = self.node.expected_shard(&names);
+                let confirmation = batch.map(|it| it.confirmation.share()).unwrap_or_default();
+                let needs_it =
+                    matches!(read.scope().when, When::Latest { .. }) && self.node.holds(shard);
+                return Ok(needs_it.then_some(PortCall::Unknown(shard.into(), confirmation)));
+            }
         };
         let Some(dir) = way.end(&self.node, names.len()) else {
             return Ok(Some(PortCall::DeadEnd(way)));
@@ -154,8 +166,27 @@ impl PortReads {
             self.paths.insert(&names, &chain.value, chain.time);
         }
         read.scope_mut().dir = dir;
-        let path = Followed { hash, is_remembered: way.is_remembered };
+        let path = Followed { hash, is_remembered: way.is_remembered, since: way.since };
         Ok(Some(call(self.begin_read(role, read, Some(path), batch)?)))
+    }
+
+    /// Nothing once the confirmation is complete.
+    fn confirm(
+        &mut self,
+        group: GroupId,
+        confirmation: &mut Confirmation,
+        waited: Duration,
+    ) -> Result<Option<Progress>, RpcError> {
+        let confirming = match self.present {
+            Present::Confirmed => self.confirmer.poll(group, confirmation)?,
+            Present::AtMark(_) => self.confirmer.poll_majority(&self.own_set, confirmation),
+        };
+        Ok(match confirming {
+            Confirming::Done => None,
+            Confirming::Asking if waited < CONFIRMING_TIMEOUT => Some(Progress::Waiting),
+            Confirming::Applying => Some(self.look_again(waited, CONFIRMING_TIMEOUT)),
+            Confirming::Asking | Confirming::OutOfReach => Some(Progress::LeftToHandler),
+        })
     }
 
     fn poll_read<Q: Indexed>(
@@ -168,20 +199,10 @@ impl PortReads {
         let (group, is_repeat, machine) = (read.shard.into(), reply.is_repeat, reply.machine);
         let progress = loop {
             if let Some(pending) = confirmation {
-                let confirming = match self.present {
-                    Present::Confirmed => self.confirmer.poll(group, pending)?,
-                    Present::AtMark(_) => self.confirmer.poll_majority(&self.own_set, pending),
-                };
-                match confirming {
-                    Confirming::Done => read.handle_prepared(self.present)?,
-                    Confirming::Asking if waited < CONFIRMING_TIMEOUT => {
-                        return Ok(Progress::Waiting);
-                    }
-                    Confirming::Applying => return Ok(self.look_again(waited, CONFIRMING_TIMEOUT)),
-                    Confirming::Asking | Confirming::OutOfReach => {
-                        return Ok(Progress::LeftToHandler);
-                    }
+                if let Some(progress) = self.confirm(group, pending, waited)? {
+                    return Ok(progress);
                 }
+                read.handle_prepared(self.present)?;
                 (*confirmation, *confirmed_after) = (None, waited);
             }
             if let Some(Timed { time, value: hit }) = read.step_by_index(&self.node, role, query)? {
@@ -199,18 +220,23 @@ impl PortReads {
                 Step::NotYet(Obstacle::Blocked(_)) => {
                     // A wait counts for less once its caller is crowded, and so can fall.
                     *confirmed_after = waited.min(*confirmed_after);
-                    return Ok(self.look_again(waited - *confirmed_after, BLOCKED_TIMEOUT));
+                    break self.look_again(waited - *confirmed_after, BLOCKED_TIMEOUT);
                 }
                 Step::NotYet(Obstacle::Locked) => {
-                    return Ok(self.look_again(waited, CONFIRMING_TIMEOUT));
+                    break self.look_again(waited, CONFIRMING_TIMEOUT);
                 }
-                Step::NotYet(_) => return Ok(Progress::LeftToHandler),
+                Step::NotYet(_) => break Progress::LeftToHandler,
             }
         };
-        // Only now, since a handler counts the reads that are left to it.
-        if !is_repeat && progress != Progress::LeftToHandler {
-            self.node.reads.count(read.shard);
-            self.node.callers.count_read(self.now, Some(machine), query.scope());
+        let is_confirmed = read.is_prepared && matches!(query.scope().when, When::Latest { .. });
+        match progress {
+            Progress::LeftToHandler if is_confirmed => return Ok(Progress::LeftConfirmed(group)),
+            // Only now, since a handler counts the reads that are left to it.
+            Progress::Answered(_) if !is_repeat => {
+                self.node.reads.count(read.shard);
+                self.node.callers.count_read(self.now, Some(machine), query.scope());
+            }
+            _ => {}
         }
         Ok(progress)
     }
@@ -225,7 +251,7 @@ impl PortReads {
     ) -> Result<Progress, RpcError> {
         Ok(match path {
             // The handler traces it anew.
-            Some(Followed { hash, is_remembered: true })
+            Some(Followed { hash, is_remembered: true, .. })
                 if matches!(answer.value, Err(FsError::StalePath)) =>
             {
                 hash.inspect(|&hash| self.paths.remove(hash));
@@ -388,6 +414,14 @@ impl FastPath for PortReads {
                     }
                     None => Ok(Progress::LeftToHandler),
                 }
+            }
+            PortCall::Unknown(group, confirmation) => {
+                Ok(match self.confirm(*group, confirmation, waited) {
+                    Ok(None) => Progress::LeftConfirmed(*group),
+                    Ok(Some(progress)) => progress,
+                    // The path may lead elsewhere.
+                    Err(_) => Progress::LeftToHandler,
+                })
             }
             PortCall::Ask(ask) => Ok(reply.send(&self.node.host.answer_ask(*ask))),
             PortCall::GetMark => Ok(reply.send(&self.node.mark_for_peer(role)?)),

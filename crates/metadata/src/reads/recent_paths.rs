@@ -48,7 +48,7 @@ pub struct RecentPath {
     bytes: SmallVec<[u8; 48]>,
     ids: SmallVec<[DirId; 6]>,
     /// The coordinator had all of its links from `since` to `time`.
-    since: Time,
+    pub since: Time,
     time: Time,
     /// The permissions along it, but for those that let everyone pass.
     gates: Box<[Access]>,
@@ -121,7 +121,7 @@ impl RecentPaths {
         let path = RecentPath {
             bytes: SmallVec::from_slice(&bytes),
             ids: links.iter().map(|it| it.id).collect(),
-            since: links.iter().map(|it| it.since).max().unwrap_or_default(),
+            since: crate::paths::since(links),
             time,
             gates: gates.collect(),
             hint: Hint::default(),

@@ -8,6 +8,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use tidewater_protocol::GroupId;
+
 use crate::Origin;
 
 /// The connection that a call came on.
@@ -20,6 +22,7 @@ struct State {
     origin: Option<Origin>,
     machine: Option<IpAddr>,
     is_repeat: bool,
+    confirmed: Option<GroupId>,
     is_write_port: bool,
 }
 
@@ -32,8 +35,12 @@ impl Line {
         }))
     }
 
-    pub(super) fn of_datagram(machine: IpAddr, is_repeat: bool) -> Line {
-        Line(Arc::new(State { machine: Some(machine), is_repeat, ..State::default() }))
+    pub(super) fn of_datagram(
+        machine: IpAddr,
+        is_repeat: bool,
+        confirmed: Option<GroupId>,
+    ) -> Line {
+        Line(Arc::new(State { machine: Some(machine), is_repeat, confirmed, ..State::default() }))
     }
 
     pub(super) fn of_write(machine: IpAddr) -> Line {
@@ -48,6 +55,11 @@ impl Line {
     /// Whether the call is a datagram that has come before, and so should not be counted again.
     pub fn is_repeat(&self) -> bool {
         self.0.is_repeat
+    }
+
+    /// The group that the read port has found to be up to date since the call arrived, if it has.
+    pub fn confirmed(&self) -> Option<GroupId> {
+        self.0.confirmed
     }
 
     /// The caller's address, unless the call was made within this process.

@@ -10,7 +10,8 @@ use tidewater_protocol::planted::Bug;
 use tidewater_protocol::read::{Found, List, Lookup, Scope, StatDir, When};
 use tidewater_protocol::vitals::{PortCounts, RoleStats, Vitals};
 use tidewater_protocol::{
-    Call, DirId, FsError, GroupId, Method, Name, NodeKind, Resolved, Role, RpcError, Time, User,
+    Call, DirId, FsError, GroupId, Method, Name, NodeKind, Resolved, Role, RpcError, ShardId, Time,
+    User,
 };
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Node, PortCaller, Shape};
@@ -228,6 +229,76 @@ fn a_held_batch_at_a_node_that_is_cut_off_gets_no_stale_answer() {
             Ok(())
         });
     }
+}
+
+/// The node hears its own set late, and learns the new path from the coordinator in the other set while the batch waits.
+#[test]
+fn a_held_read_never_finds_a_moved_directory_without_what_it_had_before_the_move() {
+    let shape = Shape {
+        sets: 2,
+        shards: 2,
+        disk_latency_ms: 0..=0,
+        limits: Default::default(),
+        ..Shape::default()
+    };
+    check_and_catch((Bug::ConfirmBeforeNewPath, "was never empty"), 0..3, shape, async |cluster| {
+        let (writer, map) = (cluster.caller(EAST).await?, cluster.map());
+        let is_apart = |shard: &ShardId| {
+            map.set_of((*shard).into(), map.primary)
+                != map.set_of(GroupId::Coordinator, map.primary)
+        };
+        let shard = map.shards.all().find(is_apart).unwrap();
+        let is_there = |old: &String| {
+            map.shards.of(DirId::ROOT.child(map.cluster, old.as_bytes(), 0)) == shard
+        };
+        let old = (0..).map(|number| format!("old-{number}")).find(is_there).unwrap();
+        writer
+            .script(&[
+                &format!("mkdir /{old}"),
+                &format!("put /{old}/f 1"),
+                &format!("rm /{old}/f"),
+            ])
+            .await?;
+        sleep(Duration::from_secs(3)).await;
+        let (set, leader) = (cluster.voters(shard.into()), cluster.leader(shard.into()).await?);
+        let node = set.iter().find(|it| it.id != leader.id).unwrap();
+        let mut crowd = try_join_all((0..3).map(|_| cluster.port_caller(node, Role::Host))).await?;
+        let list = |dir: &str| ByPath {
+            names: vec![name(dir)],
+            read: List { scope: scope(&User::ROOT, LATEST, DirId::ROOT), after: None, limit: 9 },
+        };
+        for _ in 0..20 {
+            crowd[0].call(&list(&old)).await.unwrap();
+        }
+
+        let peers = Side::of(set.iter().filter(|it| it.id != node.id).map(|it| &it.machine));
+        let lag = Trouble::Lag(Duration::from_millis(60));
+        let lag = cluster.world.afflict(Route::one_way(peers, Side::of([&node.machine])), lag);
+        let ([first, held, other], of_old, of_new) = (&mut crowd[..], list(&old), list("new"))
+        else {
+            unreachable!()
+        };
+        node.machine.set_paused(true);
+        let first = first.call(&of_old);
+        let held = async {
+            sleep(Duration::from_millis(3)).await;
+            held.call(&of_new).await
+        };
+        let meanwhile = async {
+            sleep(Duration::from_millis(6)).await;
+            node.machine.set_paused(false);
+            sleep(Duration::from_millis(2)).await;
+            writer.script(&[&format!("put /{old}/f 2"), &format!("mv /{old} /new")]).await?;
+            _ = other.connection.call(&of_new).await;
+            Ok::<_, Violation>(())
+        };
+        let (_, walked, moved) = tokio::join!(first, held, meanwhile);
+        cluster.world.mend(lag);
+        match walked.ok().and_then(|it| it.answer?.value.ok()) {
+            Some(page) if page.entries.is_empty() => Err(Violation("/new was never empty".into())),
+            _ => moved,
+        }
+    });
 }
 
 /// The network spreads calls out, so these gather in the socket of a paused node.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tidewater_protocol::{Method, PrimaryEpoch, RpcError};
+use tidewater_protocol::{GroupId, Method, PrimaryEpoch, RpcError};
 
 use super::Shared;
 use super::outgoing::ReplyTo;
@@ -30,6 +30,7 @@ pub fn hand_over(
     epoch: PrimaryEpoch,
     message: &[u8],
     mut news: News,
+    confirmed: Option<GroupId>,
 ) -> Result<(), RpcError> {
     let Arrival { id, method, .. } = arrival;
     let (budget, turns) = shared.router.shares.of(&shared.env, to.caller.role());
@@ -42,7 +43,7 @@ pub fn hand_over(
     news.is_crowded |= shared.handed_over.fetch_add(1, Relaxed) >= CROWDED_CALLS;
     env.spawn(async move {
         let (role, _charge) = (Arc::new(to.caller.role().clone()), charge);
-        let line = Line::of_datagram(to.caller.machine(), arrival.is_repeat);
+        let line = Line::of_datagram(to.caller.machine(), arrival.is_repeat, confirmed);
         let handled = match (shared.router.call(&role, &line, &budget, frame), turns) {
             (Ok(handling), Some(turns)) => turns.pace(handling).await,
             (Ok(handling), None) => handling.await,

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_protocol::{Method, NodeId, Role, RpcError};
+use tidewater_protocol::{GroupId, Method, NodeId, Role, RpcError};
 use tokio::time::Instant;
 
 use crate::datagram::{CallRef, DatagramSocket, News, Tickets};
@@ -104,6 +104,8 @@ pub enum Progress {
     Waiting,
     /// Its handler is to start it afresh.
     LeftToHandler,
+    /// The same, but the handler need not confirm this group again, which would take calls over connections.
+    LeftConfirmed(GroupId),
 }
 
 /// A call from one node's port to another's. It is sent once, and may be lost.

@@ -484,10 +484,13 @@ impl<F: FastPath> Round<F> {
                 self.counts.deferred += 1;
                 return self.outgoing.replies.defer(arrival.id, pause);
             }
-            Ok(Progress::Waiting | Progress::LeftToHandler) => {
+            Ok(left) => {
+                let confirmed =
+                    if let Progress::LeftConfirmed(group) = *left { Some(group) } else { None };
                 self.charge(to, HANDOVER_WORK);
                 let news = News { is_crowded: to.is_crowded, ..self.outgoing.news };
-                match hand_over(&self.shared, to.clone(), arrival, epoch, message, news) {
+                match hand_over(&self.shared, to.clone(), arrival, epoch, message, news, confirmed)
+                {
                     Ok(()) => self.counts.handed_over += 1,
                     Err(failure) => self.finish(to, arrival, epoch, message, Err(failure)),
                 }
