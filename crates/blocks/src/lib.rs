@@ -31,6 +31,7 @@ pub mod segment;
 mod space;
 mod span;
 mod store;
+mod sweep_mark;
 pub mod testimony;
 
 pub use code::rebuild;
@@ -41,3 +42,4 @@ pub use pages::{Block, Pages, crc32c, crc32c_extend, rebind_sums};
 pub use scrub_times::ScrubTimes;
 pub use space::{SLACK_DIVISOR, Usage};
 pub use span::{CodedSpan, Piece, pieces};
+pub use sweep_mark::SweepMark;

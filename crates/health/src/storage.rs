@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewater_client::Client;
+use tidewater_protocol::fetch::GetCopyRate;
 use tidewater_protocol::node::Status;
 use tidewater_protocol::registry::{DiskReport, DiskStatus, ListDisks};
 use tidewater_protocol::vitals::{NodeVitals, RoleStats, Vitals};
@@ -33,6 +34,8 @@ pub struct Storage {
     pub is_full: bool,
     /// Whether a writer would be given no volume of copies, which any file can use.
     pub takes_no_files: bool,
+    /// How fast its nodes have lately copied from other regions. Only an admin is told.
+    pub copy_bytes_per_s: Option<u64>,
 }
 
 impl Storage {
@@ -44,9 +47,10 @@ impl Storage {
             let peer = client.peers().node(id, &node.address);
             // A storage node does not know `Status`, and saying so is answer enough. Only an admin gets
             // its vitals, for which it has to wait for its disks.
-            let (status, vitals) = tokio::join!(
+            let (status, vitals, copy_rate) = tokio::join!(
                 peer.call_within(TIMEOUT, &Status),
-                peer.call_within(TIMEOUT, &Vitals)
+                peer.call_within(TIMEOUT, &Vitals),
+                peer.call_within(TIMEOUT, &GetCopyRate)
             );
             let is_absent = matches!(
                 status,
@@ -56,7 +60,7 @@ impl Storage {
                 Ok(NodeVitals { duties: RoleStats::Storage { disks, .. }, .. }) => Some(disks),
                 _ => is_absent.then(Vec::new),
             };
-            (id, is_absent, working)
+            ((id, is_absent, working), copy_rate.ok())
         });
         let list = ListDisks(region);
         let open = OpenVolumes { region, avoid_nodes: Vec::new(), avoid_disks: Vec::new() };
@@ -65,6 +69,7 @@ impl Storage {
             client.call_replica(GroupId::Registry, &list),
             client.call_replica(GroupId::Registry, &open),
         );
+        let (nodes, copy_rates): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
         let absent =
             nodes.iter().filter(|(_, is_absent, _)| *is_absent).map(|(id, ..)| *id).collect();
         let reports = || nodes.iter().filter_map(|(id, _, disks)| Some((*id, disks.as_ref()?)));
@@ -80,6 +85,7 @@ impl Storage {
         let new = disks.iter().filter(|disk| disk.is_unaccepted && !call.probe.misses(disk.at));
         Storage {
             absent,
+            copy_bytes_per_s: copy_rates.into_iter().flatten().reduce(u64::saturating_add),
             silent_disks: silent.filter(|disk| disk.volumes > 0).map(|disk| disk.at).collect(),
             with_new_disks: new.map(|disk| disk.at.node).collect(),
             probed: client.call_replica(GroupId::Registry, &call).await.ok(),

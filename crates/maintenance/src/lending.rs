@@ -1,19 +1,23 @@
 //! Lending this node's link to the readers of a block that is crowded where it is stored.
 //!
-//! The block is read from its disk once, however many ask, and is then served from memory.
+//! The block is read from its disk once, however many ask, and is then served from memory. A span that has just
+//! come from another region may be on no disk yet, and is then borrowed from its courier.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tidewater_blocks::{Block, Pages};
-use tidewater_protocol::RpcError;
-use tidewater_protocol::block::{BlockId, BlockServiceError, BorrowBlock};
+use tidewater_blocks::{Block, CodedSpan, Pages};
+use tidewater_client::contents::STALL_STEP;
+use tidewater_protocol::block::{BlockId, BlockServiceError, BorrowBlock, SpanId};
+use tidewater_protocol::fetch::{SHORT_SPAN_BYTES, couriers};
+use tidewater_protocol::{NodeId, RpcError};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use crate::calls::Lane;
+use crate::calls::{Lane, while_busy};
 use crate::kept::{Limits, TtlCache};
 use crate::worker::{Maintenance, TaskError};
 
@@ -22,6 +26,14 @@ const KEPT_BLOCKS: Limits = Limits { age: Duration::from_secs(10), bytes: 256 <<
 
 /// How long a reader waits for a copy before it is sent back to the disk.
 const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A courier that stands still is waited for the longer, the more it would cost to bring its span a second time.
+/// That is 0.4 s for a short span, and 1.1 s for a full one. A guess.
+const LEAST_STALL_STEPS: u32 = 2;
+const BYTES_FOR_A_STALL_STEP: u32 = 10 << 20;
+
+/// How many of the couriers that come before it a node asks for a span.
+const COURIERS_ASKED: usize = 2;
 
 /// Each copy is empty until its first borrower has read it.
 pub struct Lending(Mutex<TtlCache<BlockId, Arc<OnceCell<Block>>>>);
@@ -55,14 +67,68 @@ impl Maintenance {
         if !block.is_valid() {
             return Ok(reply(Err(BlockServiceError::Invalid)));
         }
-        let read = async || {
+        if let Some(span) = self.courier.in_hand(block.span).await {
+            return Ok(reply(
+                span.and_then(|span| span.blocks()[usize::from(block.index)].slice(pages)),
+            ));
+        }
+        let from_disk = async || {
             let (_, site) = self.mirror.site(block.span.volume, self.region)?;
             let &at = site.disks.get(usize::from(block.index)).ok_or(TaskError::NoSite)?;
             self.read_block(at, block, Lane::Urgent).await
         };
+        let read = async || match from_disk().await {
+            Err(setback) => match self.couriers_ahead(block.span).first() {
+                Some(&courier) => self.borrow_block(courier, block).await,
+                None => Err(setback),
+            },
+            read => read,
+        };
         let copy = self.lending.copy_of(block);
         let copy = timeout(TIMEOUT, copy.get_or_try_init(read)).await.ok().and_then(Result::ok);
         Ok(reply(copy.ok_or(BlockServiceError::Missing).and_then(|copy| copy.slice(pages))))
+    }
+
+    /// A span from a courier that comes before this node, if one is bringing it. Readers leave a courier that seems to
+    /// stand still, as one does that many of them wait for, and the span would then cross twice.
+    pub async fn borrow_span(&self, id: SpanId) -> Option<CodedSpan> {
+        let map = self.client.map();
+        let step = STALL_STEP * (LEAST_STALL_STEPS + id.len / BYTES_FOR_A_STALL_STEP);
+        for courier in self.couriers_ahead(id).into_iter().filter(|_| id.len > SHORT_SPAN_BYTES) {
+            let borrow = |index| self.borrow_block(courier, id.block(index));
+            let blocks = tokio::select! {
+                biased;
+                blocks = try_join_all((0..id.geometry.data()).map(borrow)) => blocks,
+                () = self.urgent.until_stalled(&map, courier, step) => continue,
+            };
+            let Ok(blocks) = blocks else { continue };
+            let data = Vec::from_iter(blocks.iter().map(|block| block.data().clone()));
+            let check = move || CodedSpan::as_written(id, &data);
+            if let Ok(span) = self.urgent.compute(id.len as usize, check).await {
+                return Some(span);
+            }
+        }
+        None
+    }
+
+    /// Nobody borrows from a later one, so no two wait for each other.
+    fn couriers_ahead(&self, id: SpanId) -> Vec<NodeId> {
+        let all = couriers(&self.client.map(), self.region, id).into_iter();
+        let ahead = all.take_while(|&node| node != self.node);
+        ahead.filter(|&node| self.mirror.can_work(node)).take(COURIERS_ASKED).collect()
+    }
+
+    async fn borrow_block(&self, from: NodeId, block: BlockId) -> Result<Block, TaskError> {
+        let (map, call) = (self.client.map(), BorrowBlock { block, pages: block.span.pages() });
+        loop {
+            let ask = while_busy(|| self.urgent.call_node(&map, from, &call, Bytes::new()));
+            match self.while_heard(from, ask).await {
+                Err(TaskError::Disk(BlockServiceError::Pending)) => {}
+                answer => {
+                    return answer.and_then(|(sums, data)| Ok(Block::check(block, sums, data)?));
+                }
+            }
+        }
     }
 }
 

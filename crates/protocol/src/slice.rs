@@ -118,6 +118,8 @@ pub enum PageSource {
     Memory,
     /// As for a [`FetchBlock`](crate::block::FetchBlock) with this origin.
     Region(RegionId),
+    /// The same, unless the span is crowded there.
+    RegionUnlessCrowded(RegionId),
 }
 
 /// A [`ReportDamage`] of a block of a slice.

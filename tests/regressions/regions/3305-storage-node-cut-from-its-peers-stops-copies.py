@@ -2,7 +2,7 @@
 than a dead one.
 
 One storage node of the west loses its links to the other storage nodes there, and keeps those to the metadata nodes.
-`sync --contents` fails for as long as that lasts, and `status` says OK.
+`sync --contents` failed for as long as that lasted, and `status` said OK.
 
 CONTROL=1 kills the node instead.
 """
