@@ -10,6 +10,9 @@
 //! `fuse` translates the kernel's requests into calls of `fs`, where they get their meaning.
 //! A `snapshot` needs none of that, and has a server of its own.
 
+// The futures of a save nest too deeply for the default.
+#![recursion_limit = "256"]
+
 mod attributes;
 mod cache;
 mod caller;
@@ -32,8 +35,10 @@ mod mount;
 mod openings;
 mod outages;
 mod pages_ahead;
+mod patience;
 mod procfs;
 mod reading;
+mod replacement;
 mod reply;
 mod scout;
 mod sightings;
