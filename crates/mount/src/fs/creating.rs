@@ -2,7 +2,7 @@
 //!
 //! A create must know that its path holds in the primary, and that its name is free there. Linux keeps the directory locked
 //! from the name's lookup to the end of the create, so creates that ask then take turns, at a round trip each. The lookup of
-//! the directory itself comes earlier in the same system call, and without that lock. So the region catches up there.
+//! the directory itself comes earlier in the same system call, and without that lock. So the primary is asked there.
 //! That still falls between the open's call and its return, which is all that the check needs.
 //!
 //! The first lookup of a directory is left alone. The kernel has the directory above locked for that, and has all others who
@@ -38,22 +38,27 @@ impl FileSystem {
         if is_plain
             && self.detours.of(caller.thread).is_none()
             && self.scout.ends_with_absence(caller.thread, dir)
-            && self.catch_up_and_occupy(caller, dir).await
+            && self.check_and_occupy(caller, dir).await
         {
             self.scout.note_caught_up(caller.thread, Asked::now(&self.draft_table.changes));
         }
     }
 
-    /// The lease outlasts this by long enough for the create to find it. If not, that takes another.
-    async fn catch_up_and_occupy(&self, caller: &Caller, dir: DirId) -> bool {
-        let table = &self.draft_table;
+    /// Has the primary check the caller's path to `dir`, after which the region shows what that has there. The lease outlasts
+    /// this by long enough for the create to find it. If not, that takes another.
+    async fn check_and_occupy(&self, caller: &Caller, dir: DirId) -> bool {
+        let (table, hops) = (&self.draft_table, self.walks.so_far(caller.thread).hops);
+        if hops.is_empty() {
+            return false;
+        }
         let occupy = async {
             if let Some(occupancy) = table.occupy(caller.client(), dir) {
                 _ = table.until_occupied(dir, &occupancy).await;
             }
         };
-        let (caught_up, ()) =
-            join(table.unless_out_of_reach(dir, self.client.catch_up()), occupy).await;
-        caught_up == Some(Ok(()))
+        let on_path = caller.client().with(Default::default()).after_hops(&hops);
+        let (checked, ()) =
+            join(table.unless_out_of_reach(dir, on_path.check_path(dir)), occupy).await;
+        matches!(checked, Some(Ok(_)))
     }
 }

@@ -123,6 +123,32 @@ fn an_open_file_keeps_its_version_and_shows_appends() {
     check("b", script);
 }
 
+/// The kernel checks no permissions there.
+#[test]
+fn a_mount_with_one_users_credential_keeps_names_too() {
+    let mut machine = Machine::up(ONE_REGION, &["b"]);
+    machine.bash("$TIDEWATER issue tw user:1001:1001 user.toml; chmod 777 b");
+    machine.mount("a --cache 1h --cluster user.toml");
+    let script = r#"
+        os.makedirs("a/d/e"), write("a/d/e/f", b"old"), write("b/d/e/closed", b""), os.chmod("b/d/e/closed", 0o600)
+        wanted = [os.stat(f"b/{it}") for it in ("d/e", "d/e/f")]
+        look = lambda: [os.stat(f"a/{it}") for it in ("d/e", "d/e/f")]
+        look(), os.listdir("a/d/e"), look()
+        with stopped(mount):
+            assert [it[:2] for it in look()] == [it[:2] for it in wanted]
+        with raises(errno.EACCES):
+            read("a/d/e/closed")
+        write("b/d/e/f", b"newer"), os.chmod("b/d/e/closed", 0o644)
+        assert read("a/d/e/f") == b"newer" and read("a/d/e/closed") == b""
+        os.truncate("a/d/e/f", 1)
+        assert os.stat("a/d/e/f").st_size == 1
+    "#;
+    let mount = machine.mounts[1].process.id();
+    if is_root() {
+        machine.python_with(HELPERS, &format!("\n        mount = {mount}{script}"));
+    }
+}
+
 /// The kernel then asks for attributes in the middle of each walk, and of an `exec`.
 #[test]
 fn all_works_when_every_lifetime_has_run_out() {
