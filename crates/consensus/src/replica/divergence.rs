@@ -18,7 +18,7 @@ use crate::message::{Message, Position};
 impl<M: Machine> Replica<M> {
     /// Gives Raft an append, unless it is of another history. Raft would acknowledge any append that
     /// starts before the commit index, without a look at it.
-    pub(super) fn handle_append(&mut self, cx: &mut Context<M>, from: NodeId, append: Message) {
+    pub(super) fn handle_append(&mut self, cx: &mut Context<M>, from: NodeId, mut append: Message) {
         let Message::Append { term, after, ref entries, commit } = append else { return };
         let committed = self.committed_index();
         if term >= self.raft.term {
@@ -35,6 +35,15 @@ impl<M: Machine> Replica<M> {
             if after.index >= committed && self.tail().term_at(after.index) == Some(after.term) {
                 self.forget_divergence();
             }
+        }
+        // Raft drops an append that begins among the committed entries, and a new leader's guess at a learner's log mostly does.
+        if let Message::Append { after, entries, .. } = &mut append
+            && let Some(known @ 1..) = committed.checked_sub(after.index).map(|it| it as usize)
+            && known < entries.len()
+            && !self.is_voter()
+        {
+            *after = Position { term: entries[known - 1].0, index: committed };
+            entries.drain(..known);
         }
         self.step(cx, from, append);
     }

@@ -244,7 +244,7 @@ fn a_crowd_writes_while_packets_are_lost_repeated_and_overtaken_and_nodes_die() 
 
 /// The north is 100 ms away, and a write there usually takes up to 150.
 #[test]
-fn a_leader_that_is_killed_costs_a_crowd_afar_under_a_quarter_of_a_second() {
+fn a_leader_that_stops_costs_a_crowd_afar_under_a_quarter_of_a_second() {
     let scenario = async |world: World| {
         let cluster = &Cluster::found(world, Shape { regions: 3, ..Shape::default() }).await?;
         let (crowd, began) = (callers(cluster, NORTH, 120).await, Instant::now());
@@ -264,7 +264,10 @@ fn a_leader_that_is_killed_costs_a_crowd_afar_under_a_quarter_of_a_second() {
         let fault = async {
             sleep(1500 * MS).await;
             assert!(writes_at_ports(cluster, NORTH).await > 200);
-            victim.machine.stop(Death::Kill);
+            match cluster.world.seed() % 2 {
+                0 => victim.machine.set_paused(true),
+                _ => victim.machine.stop(Death::Kill),
+            }
         };
         let (waits, ()) = tokio::join!(join_all(crowd.iter().enumerate().map(member)), fault);
         let longest = waits.into_iter().max().unwrap();
