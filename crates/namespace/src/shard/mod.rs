@@ -130,6 +130,8 @@ pub enum Command {
         /// [`Shard::is_among_intents`].
         is_after_decisions: bool,
     },
+    /// Drops a batch of the fences of files that were born before this time. A floor then refuses their ids, and all lower.
+    DropFences(Since<2, Time>),
 }
 
 impl Command {
@@ -255,6 +257,9 @@ impl Shard {
             }
             Command::Release(versions) => {
                 self.release(state, *now, versions).map(|()| Output::Done)?
+            }
+            Command::DropFences(born_before) => {
+                self.files.drop_fences(state, *born_before).map(|()| Output::Done)?
             }
             Command::RetireRegion(region) => {
                 self.files.retire(state, region);

@@ -47,6 +47,9 @@ impl Shard {
                 let owned = history::rehearse_pruning(state, self.prunable(now, *until))?;
                 self.files.rehearse_purges(state, &owned).map(|()| false)
             }
+            Command::DropFences(born_before) => {
+                self.files.rehearse_dropping_fences(state, **born_before).map(|()| false)
+            }
             _ => Ok(false),
         }
     }

@@ -37,8 +37,11 @@ use crate::locks::{Locks, SharedRecords};
 use crate::table::{Cell, Table, due_keys};
 use crate::{Inspection, level};
 
-/// How long after its file's birth a fence is kept. Then it joins [`FENCED_UP_TO`].
+/// How long after its file's birth a fence was kept before format level 2. Now the leader says when it joins [`FENCED_UP_TO`].
 const FENCE_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+
+/// The most fences that one command drops. They lie together, in a few blocks of the store.
+const FENCES_PER_COMMAND: usize = 256;
 
 /// A file that is purged younger than this leaves a fence, or a disk that missed the purge would take it for one that is
 /// still open. It is the default of `abandon_after`, after which the sweep asks anyway.
@@ -440,15 +443,48 @@ impl Files {
     }
 
     pub(super) fn any_stale_fence(&self, state: &dyn State, now: Time) -> Result<bool, KvError> {
-        Ok(stale_fences(state, now).next().transpose()?.is_some())
+        Ok(level::of(state)? < Level(2) && stale_fences(state, now).next().transpose()?.is_some())
+    }
+
+    /// The time of birth before which fences may go at `now`, if there are any such. No file that old can be saved after
+    /// that, so it is well beyond `abandon_after`, and beyond [`MAY_BE_OPEN_FOR`] however short that setting is.
+    pub fn droppable_fences(
+        &self,
+        state: &dyn State,
+        now: Time,
+        abandon_after: Duration,
+    ) -> Result<Option<Time>, KvError> {
+        let born_before = now - (abandon_after.max(MAY_BE_OPEN_FOR) / 4).saturating_mul(5);
+        if born_before == Time::ZERO || self.counts.last_fenced <= FENCED_UP_TO.load(state)? {
+            return Ok(None);
+        }
+        Ok(fences_before(state, born_before)?.next().transpose()?.map(|_| born_before))
+    }
+
+    /// Drops a batch of the fences of files that were born before that time.
+    pub(super) fn drop_fences(
+        &self,
+        state: &mut dyn State,
+        born_before: Time,
+    ) -> Result<(), KvError> {
+        let stale = fences_before(state, born_before)?.collect::<Result<_, _>>()?;
+        replace_by_floor(state, stale)
     }
 
     pub(super) fn prune_fences(&self, state: &mut dyn State, now: Time) -> Result<(), KvError> {
-        let stale: Vec<_> = stale_fences(state, now).collect::<Result<_, _>>()?;
-        stale.iter().for_each(|file| FENCES.delete(state, file));
-        if stale.last().copied() > FENCED_UP_TO.load(state)? {
-            FENCED_UP_TO.put(state, &(), &stale.last().copied());
+        if level::of(state)? >= Level(2) {
+            return Ok(());
         }
+        let stale = stale_fences(state, now).collect::<Result<_, _>>()?;
+        replace_by_floor(state, stale)
+    }
+
+    /// From level 2 on, the floor stands for the fences below it.
+    fn add_fence(&mut self, state: &mut dyn State, file: FileId) -> Result<(), KvError> {
+        if level::of(state)? < Level(2) || Some(file) > FENCED_UP_TO.load(state)? {
+            FENCES.put(state, &file, &());
+        }
+        self.counts.last_fenced = self.counts.last_fenced.max(Some(file));
         Ok(())
     }
 
@@ -469,13 +505,20 @@ impl Files {
                 && RECORDS.get(state, &file)?.is_none()
                 && SPARED.get(state, &file)?.is_none()
             {
-                FENCES.put(state, &file, &());
-                self.counts.last_fenced = self.counts.last_fenced.max(Some(file));
+                self.add_fence(state, file)?;
                 COUNTS.put(state, &(), &self.counts);
                 fenced.push(file);
             }
         }
         Ok(fenced)
+    }
+
+    pub(super) fn rehearse_dropping_fences(
+        &self,
+        state: &dyn State,
+        born_before: Time,
+    ) -> Result<(), KvError> {
+        fences_before(state, born_before)?.try_for_each(|file| file.map(drop))
     }
 
     /// Reads what the purges of those of `files` will whose home this is.
@@ -485,6 +528,7 @@ impl Files {
         files: &[FileId],
     ) -> Result<(), KvError> {
         for &file in files.iter().filter(|file| file.home() == self.shard) {
+            FENCED_UP_TO.rehearse(state, &())?;
             _ = (owners::has_had_two(state, file)?, self.is_kept(state, file)?);
             SPARED.rehearse(state, &file)?;
             survivors::rehearse(state, file)?;
@@ -535,8 +579,7 @@ impl Files {
         RECORDS.delete(state, &file);
         survivors::forget(state, file)?;
         if now.since(file.born()) < MAY_BE_OPEN_FOR && level::of(state)? > Level::FIRST {
-            FENCES.put(state, &file, &());
-            self.counts.last_fenced = self.counts.last_fenced.max(Some(file));
+            self.add_fence(state, file)?;
         }
         self.spans_purged += record.layout.spans.len();
         for region in self.all_regions() {
@@ -556,6 +599,24 @@ fn batch_of<'a>(
 
 fn stale_fences(state: &dyn State, now: Time) -> impl Iterator<Item = Result<FileId, KvError>> {
     due_keys(FENCES.all(state), move |file| file.born() + FENCE_KEPT_FOR < now)
+}
+
+/// The scan begins at the floor, past the store's tombstones.
+fn fences_before(
+    state: &dyn State,
+    born_before: Time,
+) -> Result<impl Iterator<Item = Result<FileId, KvError>>, KvError> {
+    let fences = FENCES.scan(state, &(), &FENCED_UP_TO.load(state)?);
+    Ok(due_keys(fences, move |file| file.born() < born_before).take(FENCES_PER_COMMAND))
+}
+
+/// `fences` are in order.
+fn replace_by_floor(state: &mut dyn State, fences: Vec<FileId>) -> Result<(), KvError> {
+    fences.iter().for_each(|file| FENCES.delete(state, file));
+    if fences.last().copied() > FENCED_UP_TO.load(state)? {
+        FENCED_UP_TO.put(state, &(), &fences.last().copied());
+    }
+    Ok(())
 }
 
 pub fn inspect_unrelayed(state: &dyn State, page: &mut Inspection) -> Result<(), KvError> {
