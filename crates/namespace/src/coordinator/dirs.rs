@@ -11,11 +11,12 @@ use tidewater_protocol::{
     Access, DirId, Entry, FsError, MAX_DEPTH, Name, Resolved, Time, Timed, User,
 };
 
+use super::ids;
 use crate::Inspection;
 use crate::rules::ROOT_ACCESS;
 use crate::table::Table;
 
-/// A removed directory leaves `None`, so that its id is not used again.
+/// A removed directory leaves `None`, so that its id is not used again, until the [floor](ids) sees to that.
 const DIRS: Table<DirId, Option<Dir>> = Table::new(b'd');
 
 /// The directory under each name, with the time at which it got there. Having that time here saves
@@ -76,10 +77,10 @@ pub fn child(state: &dyn State, parent: DirId, name: &Name) -> Result<Option<Dir
 
 /// Whether no directory has ever had this id, as far as this tree knows.
 fn is_unused(state: &dyn State, id: DirId) -> Result<bool, KvError> {
-    Ok(id != DirId::ROOT && DIRS.get(state, &id)?.is_none())
+    Ok(id != DirId::ROOT && DIRS.get(state, &id)?.is_none() && id >= ids::floor(state)?)
 }
 
-/// The first such id from `id` on.
+/// The first such id from `id` on, which must not be below the floor.
 pub fn unused_id(state: &dyn State, mut id: DirId) -> Result<DirId, KvError> {
     while !is_unused(state, id)? {
         id = DirId(id.0.wrapping_add(1));
@@ -91,6 +92,19 @@ pub fn unused_id(state: &dyn State, mut id: DirId) -> Result<DirId, KvError> {
 pub fn are_unused(state: &dyn State, ids: Range<DirId>) -> Result<bool, KvError> {
     let next = DIRS.scan(state, &(), &ids.start).next().transpose()?;
     Ok(next.is_none_or(|(id, _)| id >= ids.end))
+}
+
+/// The ids that have rows, from `id` on, each with whether its directory has been removed.
+pub fn rows_from(
+    state: &dyn State,
+    id: DirId,
+) -> impl Iterator<Item = Result<(DirId, bool), KvError>> {
+    DIRS.scan(state, &(), &id).map(|row| row.map(|(id, dir)| (id, dir.is_none())))
+}
+
+/// Drops the row of a removed directory whose id is below the floor.
+pub fn forget(state: &mut dyn State, id: DirId) {
+    DIRS.delete(state, &id);
 }
 
 /// Whether this tree and the shards have ever been found to differ.
@@ -314,6 +328,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             Effect::Remove(parent, name, _) | Effect::MoveOut(parent, name) if ends_a_link => {
                 CHILDREN.delete(state, &(*parent, name.clone()));
             }
+            Effect::RemoveDir(id, _) if *id < ids::floor(state)? => forget(state, *id),
             Effect::RemoveDir(id, _) => DIRS.put(state, id, &None),
             Effect::ChangeDir(id, access, _) => {
                 update(state, id, &|dir| Dir { access: *access, ..dir })?

@@ -16,7 +16,7 @@
 //! A transaction passes through `queue` (its locks), `reach` (its shards), `outbox` (its prepares),
 //! `decision`, and `outbox` again (its settles). `driver` takes it from each to the next, and
 //! `forecast` keeps its intents from holding back the tide mark for longer than they must.
-//! `adoption` mends the tree of directories after a replica set has been restored from a backup.
+//! `ids` names new directories. `adoption` mends the tree of directories after a replica set has been restored from a backup.
 
 mod adoption;
 mod coverage;
@@ -25,6 +25,7 @@ mod dirs;
 mod driver;
 mod forecast;
 mod frozen;
+mod ids;
 mod outbox;
 mod queue;
 mod reach;
@@ -65,7 +66,7 @@ pub enum Command {
     },
     /// A [`Command::Decide`] from before format level 2.
     OldDecide(CoordinatorEpoch, Vec<frozen::Prepared>, Vec<TxnId>),
-    /// Drops a batch of expired outcomes.
+    /// Drops a batch of expired outcomes, and of the rows of directories that were removed long ago.
     Prune,
     /// Makes every path stale that has been resolved so far. The shards hear of it from the next leadership.
     BreakAllPaths,
@@ -191,6 +192,7 @@ impl Coordinator {
             }
             Command::Prune => {
                 self.outcomes.prune(state, *now)?;
+                ids::prune(state, *now)?;
                 Output::Done
             }
         })
@@ -203,7 +205,7 @@ impl Coordinator {
 
     /// Whether [`Command::Prune`] would find anything to drop at log time `now`.
     pub fn needs_pruning(&self, state: &dyn State, now: Time) -> Result<bool, KvError> {
-        self.outcomes.any_expired(state, now)
+        Ok(ids::needs_pruning(state, now)? | self.outcomes.any_expired(state, now)?)
     }
 }
 

@@ -129,7 +129,7 @@ fn locks_for(state: &dyn State, shards: ShardCount, txn: &mut Txn) -> Result<Vec
             if vacated::contains(state, at.dir.id, &at.name)? {
                 txn.new_dir = txn.new_dir.with_random_lineage();
             }
-            txn.new_dir = dirs::unused_id(state, txn.new_dir.unreserved())?;
+            txn.new_dir = super::ids::choose(state, txn.new_dir)?;
             locks.push(Lock::NewDirectory(txn.new_dir));
         }
         Op::RemoveDir { at, .. } => locks.extend(dir_at(at)?.map(Lock::Directory)),

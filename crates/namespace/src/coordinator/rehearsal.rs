@@ -6,7 +6,7 @@ use tidewater_protocol::write::Op;
 use tidewater_protocol::{DirId, Entry, Time};
 
 use super::decision::TALLIES;
-use super::{Command, Coordinator, Prepared, dirs, vacated};
+use super::{Command, Coordinator, Prepared, dirs, ids, vacated};
 use crate::level;
 
 impl Command {
@@ -38,7 +38,7 @@ impl Coordinator {
                 steps.into_iter().try_for_each(|dir| dirs::rehearse(state, dir))?;
                 Ok(is_all)
             }
-            Command::Prune => self.outcomes.any_expired(state, now).map(|_| false),
+            Command::Prune => self.needs_pruning(state, now).map(|_| false),
             _ => Ok(false),
         }
     }
@@ -60,6 +60,7 @@ impl Coordinator {
                     steps.push(*dir);
                     dirs::child(state, *parent, name)?;
                     vacated::rehearse(state, *dir)?;
+                    ids::floor(state)?;
                     is_all = false;
                 }
                 Fact::Entry(.., Entry::File(file)) => {

@@ -1,5 +1,6 @@
 //! The state machines together, with every message delivered by hand.
 
+mod ageing;
 mod bounded;
 mod branches;
 mod conditions;
