@@ -230,14 +230,15 @@ impl Maintenance {
     }
 
     /// The shards to which no live storage node of this region has a better claim.
-    fn claimed_shards(&self, set: usize, sets: usize) -> BTreeSet<ShardId> {
+    fn claimed_shards(&self, set: usize) -> BTreeSet<ShardId> {
         let map = self.client.map();
         let nodes = map.nodes_in(self.region, NodeKind::Storage).map(|(id, _)| id);
         let live: Vec<NodeId> = nodes.filter(|&node| self.mirror.can_work(node)).collect();
         let is_mine = |shard: &ShardId| {
             live.iter().max_by_key(|&&node| claim(node, shard.0.into())) == Some(&self.node)
         };
-        map.shards.all().skip(set).step_by(sets).filter(is_mine).collect()
+        let is_in_set = |&shard: &ShardId| map.set_of(shard.into(), self.region) == set;
+        map.shards.all().filter(is_in_set).filter(is_mine).collect()
     }
 
     /// Whether this node is the first of the couriers of the short spans whose home is `shard`.
@@ -289,7 +290,7 @@ impl Follower {
     async fn run(self: Arc<Self>, set: usize, sets: usize) {
         let claiming = async {
             while self.worker.client.map().sets(self.worker.region).len() == sets {
-                self.claim(&self.worker.claimed_shards(set, sets));
+                self.claim(&self.worker.claimed_shards(set));
                 sleep(CLAIM_PERIOD).await;
             }
         };

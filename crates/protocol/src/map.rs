@@ -9,7 +9,9 @@ use crate::codec::{Added, Since};
 use crate::format::{Level, TooOld};
 use crate::rack::check_rack;
 use crate::registry::StoragePolicy;
-use crate::{ClusterId, GroupId, NodeId, PrimaryEpoch, RegionId, Role, Serial, ShardCount, Time};
+use crate::{
+    ClusterId, GroupId, NodeId, PrimaryEpoch, RegionId, Role, Serial, ShardCount, ShardSets, Time,
+};
 
 /// The shape of a cluster. The registry keeps it; everyone else caches it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +60,9 @@ pub struct Region {
     /// as learners, and nobody reads from them yet.
     #[serde(default)]
     pub next_sets: Vec<Vec<NodeId>>,
+    /// Which of `sets` holds each shard. [`ClusterMap::replace_sets`] keeps it.
+    #[serde(default, with = "Added::<7600>")]
+    pub shard_sets: ShardSets,
 }
 
 /// How far a region is on its way out of the cluster.
@@ -86,7 +91,8 @@ impl RegionState {
 impl Region {
     /// An active region.
     pub fn new(name: impl Into<String>, sets: Vec<Vec<NodeId>>) -> Region {
-        Region { name: name.into(), sets, state: RegionState::Active, next_sets: Vec::new() }
+        let (state, next_sets, shard_sets) = Default::default();
+        Region { name: name.into(), sets, state, next_sets, shard_sets }
     }
 }
 
@@ -220,13 +226,23 @@ impl ClusterMap {
 
     /// The nodes of `region` that will hold `group` once its [`Region::next_sets`] have taken over.
     pub fn next_replicas(&self, group: GroupId, region: RegionId) -> &[NodeId] {
-        let sets = self.regions.get(usize::from(region.0)).map_or(&[][..], |it| &it.next_sets);
-        sets.get(group.set_among(sets.len())).map_or(&[], Vec::as_slice)
+        let region = self.regions.get(usize::from(region.0)).filter(|it| !it.next_sets.is_empty());
+        let Some(Region { sets, next_sets, shard_sets, .. }) = region else { return &[] };
+        let next = shard_sets.resized(self.shards, sets.len(), next_sets.len());
+        &next_sets[next.of(group, next_sets.len())]
     }
 
     /// Which of the sets of `region` holds `group`.
     pub fn set_of(&self, group: GroupId, region: RegionId) -> usize {
-        group.set_among(self.sets(region).len())
+        let region = self.regions.get(usize::from(region.0));
+        region.map_or(0, |it| it.shard_sets.of(group, it.sets.len()))
+    }
+
+    /// Gives `region` other sets. A shard stays in the set of its number, unless that is gone or has more than its share.
+    pub fn replace_sets(&mut self, region: RegionId, new: Vec<Vec<NodeId>>) {
+        let Region { sets, shard_sets, .. } = &mut self.regions[usize::from(region.0)];
+        *shard_sets = shard_sets.resized(self.shards, sets.len(), new.len());
+        *sets = new;
     }
 
     /// The nodes of every region that is not lost.
@@ -274,7 +290,7 @@ impl ClusterMap {
     }
 
     fn validate_sets(&self, id: RegionId) -> Result<(), String> {
-        let Region { name, sets, state, next_sets } = &self.regions[usize::from(id.0)];
+        let Region { name, sets, state, next_sets, .. } = &self.regions[usize::from(id.0)];
         if sets.is_empty() && *state != RegionState::Retired {
             return Err(format!("region {name} needs metadata nodes in each replica set"));
         }
@@ -297,16 +313,6 @@ impl ClusterMap {
             unplaced.swap_remove(position);
         }
         Ok(())
-    }
-}
-
-impl GroupId {
-    /// Which of so many replica sets holds this group.
-    pub fn set_among(self, sets: usize) -> usize {
-        match self {
-            GroupId::Shard(shard) => usize::from(shard.0) % sets.max(1),
-            GroupId::Coordinator | GroupId::Registry => 0,
-        }
     }
 }
 

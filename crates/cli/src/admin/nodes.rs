@@ -290,7 +290,8 @@ impl Cluster<'_> {
             self.set_map(map.clone()).await?;
             map = self.until_next_sets_are_ready(map, region).await?;
         }
-        map.regions[index].sets = std::mem::take(&mut map.regions[index].next_sets);
+        let next = std::mem::take(&mut map.regions[index].next_sets);
+        map.replace_sets(region, next);
         self.set_map(map).await?;
         wait(async || {
             let status = self.client.status().await?;

@@ -120,4 +120,6 @@ fn a_tree_that_may_have_lost_directories_draws_all_bits_of_an_id_for_two_days() 
     assert_eq!(make_and_remove(&mut world, 7 << 48), DirId(17 << 48));
     age(&mut world, DAY * 2, DAY);
     assert_eq!(make_and_remove(&mut world, 7 << 48), DirId(12 << 48));
+    world.jump_term();
+    assert!((0xd0..=0xff).all(|top| !make_and_remove(&mut world, top << 56).is_reserved()));
 }

@@ -43,11 +43,6 @@ impl DirId {
     pub fn is_reserved(self) -> bool {
         RESERVED.contains(&self.0)
     }
-
-    /// This id if a new live directory may have it, or else another of the same lineage.
-    pub fn unreserved(self) -> DirId {
-        DirId(self.0 ^ u64::from(self.is_reserved()) << 63)
-    }
 }
 
 impl SnapshotId {
@@ -268,12 +263,11 @@ pub struct AwaitSnapshot {
 call!(AwaitSnapshot => Option<u64>);
 
 #[test]
-fn the_ids_of_new_directories_and_of_snapshots_never_meet() {
+fn the_ids_of_snapshots_are_all_reserved() {
     for random in [0, (1 << 60) - MAX_ENTRIES - 1, u64::MAX] {
         let id = SnapshotId::new(random);
         for dir in [id.dir(0), id.dir(MAX_ENTRIES - 1)] {
-            assert!(dir > DirId::SNAPSHOTS && dir.is_reserved() && !dir.unreserved().is_reserved());
-            assert_eq!(dir.unreserved().lineage(), dir.lineage());
+            assert!(dir > DirId::SNAPSHOTS && dir.is_reserved());
         }
     }
 }

@@ -21,7 +21,7 @@ impl Nemesis<'_> {
             1 => sets[set].push(add()),
             _ => return self.replace(node.id).await,
         }
-        map.regions[usize::from(region.0)].sets = sets;
+        map.replace_sets(region, sets);
         self.change_to(map).await
     }
 
