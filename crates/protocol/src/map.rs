@@ -9,6 +9,7 @@ use crate::codec::{Added, Since};
 use crate::format::{Level, TooOld};
 use crate::rack::check_rack;
 use crate::registry::StoragePolicy;
+use crate::shard_sets::IN_TURN;
 use crate::{
     ClusterId, GroupId, NodeId, PrimaryEpoch, RegionId, Role, Serial, ShardCount, ShardSets, Time,
 };
@@ -60,9 +61,9 @@ pub struct Region {
     /// as learners, and nobody reads from them yet.
     #[serde(default)]
     pub next_sets: Vec<Vec<NodeId>>,
-    /// Which of `sets` holds each shard. [`ClusterMap::replace_sets`] keeps it.
+    /// Unless the shards are dealt out in turn. [`ClusterMap::replace_sets`] keeps it.
     #[serde(default, with = "Added::<7600>")]
-    pub shard_sets: ShardSets,
+    shard_sets: Option<Since<2, ShardSets>>,
 }
 
 /// How far a region is on its way out of the cluster.
@@ -93,6 +94,11 @@ impl Region {
     pub fn new(name: impl Into<String>, sets: Vec<Vec<NodeId>>) -> Region {
         let (state, next_sets, shard_sets) = Default::default();
         Region { name: name.into(), sets, state, next_sets, shard_sets }
+    }
+
+    /// Which of its sets holds each shard.
+    pub fn shard_sets(&self) -> &ShardSets {
+        self.shard_sets.as_deref().unwrap_or(&IN_TURN)
     }
 }
 
@@ -227,22 +233,23 @@ impl ClusterMap {
     /// The nodes of `region` that will hold `group` once its [`Region::next_sets`] have taken over.
     pub fn next_replicas(&self, group: GroupId, region: RegionId) -> &[NodeId] {
         let region = self.regions.get(usize::from(region.0)).filter(|it| !it.next_sets.is_empty());
-        let Some(Region { sets, next_sets, shard_sets, .. }) = region else { return &[] };
-        let next = shard_sets.resized(self.shards, sets.len(), next_sets.len());
+        let Some(region @ Region { sets, next_sets, .. }) = region else { return &[] };
+        let next = region.shard_sets().resized(self.shards, sets.len(), next_sets.len());
         &next_sets[next.of(group, next_sets.len())]
     }
 
     /// Which of the sets of `region` holds `group`.
     pub fn set_of(&self, group: GroupId, region: RegionId) -> usize {
         let region = self.regions.get(usize::from(region.0));
-        region.map_or(0, |it| it.shard_sets.of(group, it.sets.len()))
+        region.map_or(0, |it| it.shard_sets().of(group, it.sets.len()))
     }
 
     /// Gives `region` other sets. A shard stays in the set of its number, unless that is gone or has more than its share.
     pub fn replace_sets(&mut self, region: RegionId, new: Vec<Vec<NodeId>>) {
-        let Region { sets, shard_sets, .. } = &mut self.regions[usize::from(region.0)];
-        *shard_sets = shard_sets.resized(self.shards, sets.len(), new.len());
-        *sets = new;
+        let region = &mut self.regions[usize::from(region.0)];
+        let resized = region.shard_sets().resized(self.shards, region.sets.len(), new.len());
+        region.shard_sets = (resized != IN_TURN).then(|| Since::in_base(resized));
+        region.sets = new;
     }
 
     /// The nodes of every region that is not lost.

@@ -5,24 +5,29 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Since;
 use crate::{GroupId, ShardCount};
 
-/// Says nothing while the shards are dealt out in turn. Otherwise it has a number of sets, and the set of each shard.
+/// The set of each shard, for one number of sets. With any other number the shards are dealt out in turn.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct ShardSets(Option<Since<2, (u16, Vec<u16>)>>);
+pub struct ShardSets {
+    sets: u16,
+    table: Vec<u16>,
+}
+
+/// For every number of sets.
+pub static IN_TURN: ShardSets = ShardSets { sets: 0, table: Vec::new() };
 
 impl ShardSets {
     /// Which of so many `sets` holds `group`. The coordinator and the registry share the first with shard 0.
     pub fn of(&self, group: GroupId, sets: usize) -> usize {
         let GroupId::Shard(shard) = group else { return 0 };
-        let table = self.0.as_deref().filter(|(count, _)| usize::from(*count) == sets);
-        let listed = table.and_then(|(_, table)| table.get(usize::from(shard.0)));
+        let listed =
+            self.table.get(usize::from(shard.0)).filter(|_| usize::from(self.sets) == sets);
         usize::from(*listed.unwrap_or(&shard.0)) % sets.max(1)
     }
 
-    /// Where the shards are once `old` sets have become `new` ones. Each set keeps its lowest, up to its share.
+    /// Where the shards are once `old` sets have become `new` ones. Each set keeps its lowest, up to its share,
+    /// unless dealing them out in turn moves no more, as it does when the sets are doubled.
     pub fn resized(&self, shards: ShardCount, old: usize, new: usize) -> ShardSets {
         if old == new || new == 0 {
             return self.clone();
@@ -37,8 +42,11 @@ impl ShardSets {
         let mut free = (0..new).flat_map(|set| std::iter::repeat_n(set, room[set]));
         let table = kept.into_iter().filter_map(|set| set.or_else(|| free.next()));
         let table = Vec::from_iter(table.map(|set| set as u16));
-        let is_in_turn = (0..).zip(&table).all(|(shard, &set)| usize::from(set) == shard % new);
-        ShardSets((!is_in_turn).then(|| Since::in_base((new as u16, table))))
+        let listed = ShardSets { sets: new as u16, table };
+        let moves = |to: &&ShardSets| {
+            shards.all().filter(|&it| self.of(it.into(), old) != to.of(it.into(), new)).count()
+        };
+        std::cmp::min_by_key(&IN_TURN, &listed, moves).clone()
     }
 }
 

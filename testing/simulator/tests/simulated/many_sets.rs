@@ -150,3 +150,28 @@ fn the_outcome_of_a_write_does_not_expire_while_its_set_is_down() {
     });
     report.assert_passed();
 }
+
+#[test]
+fn a_third_set_takes_only_its_share_of_the_shards_and_of_their_files() {
+    let shape = Shape { sets: 2, shards: 6, storage_nodes: 0, ..Shape::default() };
+    check(0..2, shape, async |cluster| {
+        let (caller, before) = (cluster.caller(EAST).await?, cluster.map());
+        for dir in 0..12 {
+            caller.script(&[&format!("mkdir /{dir}"), &format!("put /{dir}/old 1")]).await?;
+        }
+        let (mut map, mut sets) = (before.clone(), before.sets(EAST).to_vec());
+        sets.push((0..3).map(|_| add_node(&mut map, EAST, NodeKind::Meta)).collect());
+        map.replace_sets(EAST, sets);
+        let has_moved = |group: &_| map.replicas(*group, EAST) != before.replicas(*group, EAST);
+        assert_eq!(map.shards.groups().filter(has_moved).count(), 2);
+        cluster.set_map(map).await?;
+        cluster.until_at_rest().await?;
+        for caller in [caller, cluster.caller(EAST).await?] {
+            for dir in 0..12 {
+                caller.insist(format!("get /{dir}/old")).await?;
+                caller.insist(format!("put /{dir}/new 2")).await?;
+            }
+        }
+        Ok(())
+    });
+}
