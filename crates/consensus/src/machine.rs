@@ -9,7 +9,7 @@ pub trait Machine: Send + Sync + Sized + 'static {
     type Output: Send + 'static;
 
     /// What a log entry asks of it.
-    type Command;
+    type Command: Send + 'static;
 
     /// Reads a command as it was proposed for `group`.
     fn decode(group: GroupId, command: &[u8]) -> Result<Self::Command, KvError>;

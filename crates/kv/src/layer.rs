@@ -124,6 +124,12 @@ impl Layer {
         records.iter().filter_map(|&record| self.records.change(record))
     }
 
+    /// Those of them that have replaced an earlier change.
+    pub fn rewritten(&self, records: &[RecordId]) -> impl Iterator<Item = Change<'_>> {
+        let rewritten = records.iter().filter(|&&record| self.records.is_rewritten(record));
+        rewritten.filter_map(|&record| self.records.change(record))
+    }
+
     /// The changes from `from` up to `to`, or to the last, in key order.
     pub fn range<'a>(
         &'a self,

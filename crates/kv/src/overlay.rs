@@ -50,11 +50,15 @@ impl Changes {
 
     /// Tells the cache that the store has them.
     pub fn written(&self) {
-        self.below.note_written(&Vec::from_iter(self.all()));
+        self.below.note_written(&Vec::from_iter(self.all()), self.layer.rewritten(self.in_order()));
     }
 
     fn all(&self) -> impl Iterator<Item = Change<'_>> {
-        self.layer.changes(self.in_order.get_or_init(|| self.layer.all()))
+        self.layer.changes(self.in_order())
+    }
+
+    fn in_order(&self) -> &[RecordId] {
+        self.in_order.get_or_init(|| self.layer.all())
     }
 }
 

@@ -14,6 +14,9 @@ const VALUE_BYTES: usize = 2;
 const ROOM_BYTES: usize = 3;
 const HEADER_BYTES: usize = 16;
 
+/// Beside the length of the key: its value has been replaced.
+const IS_REWRITTEN: u32 = 1 << 31;
+
 /// In place of a value's length: the key is deleted, or the record no longer counts.
 const DELETED: u32 = u32::MAX;
 const GONE: u32 = u32::MAX - 1;
@@ -53,6 +56,7 @@ impl Records {
     /// little at a time would leave a copy behind each time.
     pub fn set(&mut self, record: RecordId, value: Option<&[u8]>) {
         let Some(value) = value else { return self.set_field(record, VALUE_BYTES, DELETED) };
+        self.set_field(record, KEY_BYTES, self.field(record, KEY_BYTES) | IS_REWRITTEN);
         let room_bytes = self.field(record, ROOM_BYTES) as usize;
         if value.len() > room_bytes {
             let room_bytes = value.len().max(2 * room_bytes);
@@ -73,7 +77,11 @@ impl Records {
 
     pub fn key(&self, record: RecordId) -> &[u8] {
         let start = record.0 as usize * UNIT_BYTES + HEADER_BYTES;
-        &self.0[start..][..self.field(record, KEY_BYTES) as usize]
+        &self.0[start..][..(self.field(record, KEY_BYTES) & !IS_REWRITTEN) as usize]
+    }
+
+    pub fn is_rewritten(&self, record: RecordId) -> bool {
+        self.field(record, KEY_BYTES) & IS_REWRITTEN != 0
     }
 
     /// Nothing if it has been removed.

@@ -187,8 +187,13 @@ impl Stored {
         }))
     }
 
-    /// Brings the cache up to date with changes that the store has taken, which come in key order.
-    pub fn note_written(&self, changes: &[Change]) {
+    /// Brings the cache up to date with changes that the store has taken, which come in key order. The `rewritten` ones
+    /// among them enter it, since they are likely to be read and written again, and memory has answered for them so far.
+    pub fn note_written<'a>(
+        &self,
+        changes: &[Change],
+        rewritten: impl Iterator<Item = Change<'a>>,
+    ) {
         let mut flushes = self.flushes.write();
         *flushes += 1;
         for &(key, value) in changes {
@@ -199,6 +204,14 @@ impl Stored {
             if self.cache.rows.contains_key(&place) {
                 // This fails only if the row has just been evicted.
                 let _ = self.cache.rows.replace(place, Row::new(self.owner, key, value), true);
+            }
+        }
+        for (key, value) in
+            rewritten.filter(|&(key, value)| value.is_some() && head_of(key).is_none())
+        {
+            let place = place_of(self.owner, key);
+            if !self.cache.rows.contains_key(&place) {
+                self.cache.rows.insert(place, Row::new(self.owner, key, value));
             }
         }
         for changes in changes.chunk_by(|(a, _), (b, _)| head_of(a) == head_of(b)) {
