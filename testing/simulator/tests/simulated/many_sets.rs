@@ -166,10 +166,10 @@ fn a_third_set_takes_only_its_share_of_the_shards_and_of_their_files() {
         assert_eq!(map.shards.groups().filter(has_moved).count(), 2);
         cluster.set_map(map).await?;
         cluster.until_at_rest().await?;
-        for caller in [caller, cluster.caller(EAST).await?] {
+        for (name, caller) in [("early", caller), ("late", cluster.caller(EAST).await?)] {
             for dir in 0..12 {
                 caller.insist(format!("get /{dir}/old")).await?;
-                caller.insist(format!("put /{dir}/new 2")).await?;
+                caller.insist(format!("put /{dir}/{name} 2")).await?;
             }
         }
         Ok(())
