@@ -10,3 +10,77 @@ So only separate machines can say:
 3. What does a leader's power cut cost at that load?
 
 Four machines first say how many packets one of them can pass, and whether more cores pass more. That decides how few will do.
+
+They passed 130,000 to 170,000 bare echoes a second each, with 4 cores as with 8, since a machine's packets go through a tunnel with one thread. Above 90,000 they queued. So 36 metadata machines at 55,000 calls each are about the fewest.
+
+## The first run: `f1cd14a7`
+
+**The size.** 84 virtual machines with 456 EPYC cores, on shared hosts, in three regions 60, 100 and 150 ms apart. Each region had four replica sets of three machines with 6 cores and 24 GB.
+It also had 16 machines of 5 cores, each with a storage node and 833 of the 40,000 clients. All data was on the machines' own disks, and the high-water marks were on the data's device.
+The tree had **100 million files, a twentieth of the user's**, and fitted in memory: a store took 2.4 GB at the end. One file in 500 had contents, a tenth of the workload's share, and published files had their full sizes.
+Clients had met their storage nodes beforehand (`--connected`). The build was optimised, without LTO. Each figure is of one run, and the runs came in the order below, so later ones had warmer caches.
+[scripts/machines](../scripts/README.md#many-machines) made them, and [measurements/machines](measurements/machines/) has its full tables.
+
+### The table
+
+The job is 240 million calls, which the user wants in 120 s.
+
+| | Measured | The limit | How the limit was counted |
+|---|---|---|---|
+| The job | **129 s**, at the 1,862,000 a second that were served for two minutes | **62 s** | A call is at least one packet each way. A bare echo between the same machines carried 3,892,000 a second of 4,000,000 offered |
+| | | 10 s for the cores alone | 9 µs a call, the floor that a bare UDP server and a bare write give, on the 216 cores of the metadata machines |
+| A typical `stat`, at 2,000,000 for 30 s | 142 ms in the primary; 56 and 74 elsewhere | 14 ms | Two round trips, to a node and from there to a peer. A bare echo beside the load took 7 ms |
+| The slowest 1% | 2,940 ms; 1,590 and 3,070 | 53 ms | The bare echo's slowest 1%. So these machines cannot show the bound of 10 ms |
+| A typical move | 220 ms; 453 and 521 | 28 ms; 88 and 128 | Four such round trips, and one to the primary |
+
+| Phase, or wait of a machine's clients | Half of the machines | 90% | The last | Why it was last |
+|---|---|---|---|---|
+| Making 100 million files, from 16 machines | 513 s | 513 | 513 | No tail: all wait for the same nodes, and then for the same copies |
+| Connecting 40,000 clients, each with its first files | 20 s | 27 | 32 | Its host took a fifth of its cores during the load, four times the usual |
+| The load: typical `stat` | 70 ms | 146 | 386 | It had 0.4 idle cores, against 1.0: its clients cost a sixth more |
+| The load: slowest 1% | 2,680 ms | 3,240 | 4,280 | The same, and it waited for two slow nodes of its region |
+| The audit | 2.4 s | 3.4 | 3.6 | Waiting for the last calls |
+
+| Share of a machine's cores at 2,000,000 a second | Computing | In the kernel | The tunnel | Taken by the host | Idle | Other |
+|---|---|---|---|---|---|---|
+| Metadata, in the primary | 32% | 10% | 21% | 5% | 26% | 6% |
+| Metadata, elsewhere | 29% | 10% | 22% | 6% | 26% | 7% |
+| Storage and load | 27% | 17% | 26% | 6% | 20% | 4% |
+| The slowest metadata machine | 30% | 9% | 14% | **32%** | 14% | 1% |
+
+Those are from `/proc`, each second. By `perf` on three voters, about 6 of the kernel's 10 points are sending and receiving, 2 are wake-ups and **1 is the disk**. So **sending is 27%** with the tunnel.
+Some task waited for a disk during 4 to 6% of the time. No thread of ours ran for more than 0.6 of a core, and none of consensus for more than 0.23.
+
+**What the calls waited for.** A read spent 59 ms in a voter on average and 35 in a learner, and computed for 0.02. The ports' threads ran for 1.1 cores and waited for a core as long, beside the tunnel's threads, which have a higher priority.
+The rest is the node's own backlog and its round trip to a peer; we did not measure those apart.
+
+### Each rate
+
+No answer was wrong in any run, and each audit passed. Waits are the median and the slowest 1% in ms.
+
+| Offered | For | Served | Failed calls | `stat`, east | west | north | Bare echo, east | Longest |
+|---|---|---|---|---|---|---|---|---|
+| 500,000 | 20 s | 500,416 | 0 | 16 / 253 | 11 / 355 | 11 / 348 | 3.6 / 41 | 4.5 s |
+| 1,000,000 | 30 s | 1,014,462 | 1,106 | 27 / 4,190 | 24 / 8,180 | 19 / 1,000 | 5.1 / 81 | 18 s |
+| 1,500,000 | 30 s | 1,483,643 | 10,535, and 288,104 never sent | 78 / 10,600 | 29 / 1,660 | 34 / 4,130 | 6.0 / 53 | 25 s |
+| **2,000,000** | 30 s | **1,989,559** | 1 | 142 / 2,940 | 56 / 1,590 | 74 / 3,070 | 7.2 / 53 | 11 s |
+| 500,000, with a power cut | 80 s | 498,048 | 0 | 10 / 4,120 | 10 / 91 | 12 / 171 | 2.8 / 37 | 21 s |
+| 2,000,000, after it | 120 s | **1,861,953** | 83, and 14 million never sent | 15,400 / 45,000 | 159 / 18,100 | 242 / 11,200 | 7.8 / 97 | 71 s |
+
+Calls gave up after 10 s in the first four runs, and after 30 in the last two. **The user's number is not reached**: it was served for 30 s, and not for two minutes.
+
+### What it showed
+
+We expected the tunnels to be full first, and then the coordinator at 5,900 transactions a second. Neither was. 2,000,000 even went better than 1,500,000, because the hosts happened to be calmer.
+
+1. **The tail is the slowest machine, and the primary does not go round it.** In most runs three or four of the 36 lost a third to two thirds of their cores to their hosts. Outside the primary, clients took about half of the load off such a node.
+   In the primary they took none: at 1,000,000 a second one voter kept its 25,000 reads a second at a mean of 151 ms, while the other two of its set took 25. Those two also passed a fifth of their reads to the slow path. It kept its leaderships.
+2. **A power cut cost 1.7 s, and the node's return cost 21 s.** The coordinator's leader was cut off, lost its unsynced writes, and came back after 26 s with cold caches. Nine seconds later it led the coordinator again.
+   It read 40 to 67 MB a second from its disk, deferred 21,000 reads a second, and still got its share of them. The longest wait grew by a second each second until the run ended.
+3. **That failover began a reconciliation of all 100 million files**, though nothing was lost: no term was above 8. By our reading, the new coordinator's sweep dropped an intent, which sets a shard's `LastLoss`, and that looks like a cluster that was upgraded from 0.2 and never recounted.
+   The pass was still running beside the last run, so that run is not the same experiment as the one of 30 s.
+4. **An overloaded primary levels off with cores to spare.** In the last run its nodes served 35,000 to 55,000 reads a second each, with 1.3 cores idle. A guess: deferred calls of one user come back at most 25 µs apart, and the whole crowd is one user.
+5. **A write from afar takes 200 ms more than its round trip**, already at 500,000 a second. The primary answers in 47. We take the rest for the tide mark, which waits for the slowest of four sets.
+6. **A starved storage node keeps its share of the writes**: 271 batches a second at a mean of 9.7 s, against 292 at 5 ms.
+
+By the user's rule the machines were not busy, and the time is in the tail and in waiting. So moving work off a slow or cold node is worth more here than a cheaper call.
