@@ -17,6 +17,9 @@ use tokio::time::Instant;
 const PERIOD: Duration = Duration::from_millis(250);
 const PERIODS: usize = 2400;
 
+/// The rate of copying is the mean of so many periods, or of those since the copying began.
+const RATE_PERIODS: u32 = 40;
+
 /// Once so many spans have failed, no attempt counts until it has succeeded.
 const MAX_FAILED: usize = 4096;
 
@@ -30,6 +33,8 @@ pub struct Arrivals(Mutex<State>);
 struct State {
     /// For each period with any arrival, when it began and the earliest birth.
     periods: VecDeque<(Instant, Time)>,
+    /// For each of the last periods with any arrival, when it began and the bytes.
+    bytes: VecDeque<(Instant, u64)>,
     under_way: BTreeMap<SpanId, Progress>,
     /// The spans that have failed, and how many more attempts at each may move bytes in vain and still count.
     failed: BTreeMap<SpanId, u8>,
@@ -78,6 +83,25 @@ impl Arrivals {
         ending == Ending::Arrived
     }
 
+    /// Counts bytes that have come from abroad. A whole span can take a node a minute, so each piece counts.
+    pub fn count(&self, arrived_bytes: u64) {
+        let periods = &mut self.0.lock().bytes;
+        match periods.back_mut().filter(|(began, _)| began.elapsed() < PERIOD) {
+            Some((_, bytes)) => *bytes += arrived_bytes,
+            None => periods.push_back((Instant::now(), arrived_bytes)),
+        }
+        if periods.len() > RATE_PERIODS as usize {
+            periods.pop_front();
+        }
+    }
+
+    pub fn bytes_per_s(&self) -> u64 {
+        let (periods, time) = (&self.0.lock().bytes, PERIOD * RATE_PERIODS);
+        let recent = || periods.iter().filter(|(began, _)| began.elapsed() < time);
+        let time = recent().next().map_or(time, |(began, _)| began.elapsed().max(time / 10));
+        (recent().map(|&(_, bytes)| bytes).sum::<u64>() as f64 / time.as_secs_f64()) as u64
+    }
+
     pub fn note(&self, born: Time) {
         let periods = &mut self.0.lock().periods;
         match periods.back_mut().filter(|(began, _)| began.elapsed() < PERIOD) {
@@ -91,7 +115,7 @@ impl Arrivals {
 
     /// How long ago there was last progress with a file that was `born_by` then.
     pub fn last(&self, born_by: Time) -> Option<Duration> {
-        let State { periods, under_way, failed } = &*self.0.lock();
+        let State { periods, under_way, failed, .. } = &*self.0.lock();
         let counts = |(span, progress): (&SpanId, &Progress)| {
             span.file.born() <= born_by
                 && failed.get(span).is_none_or(|&left| left > 0 && progress.has_moved())

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, stream};
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::losses::ListRecords;
-use tidewater_protocol::upkeep::Fates;
+use tidewater_protocol::upkeep::{AreNamed, Fates};
 use tidewater_protocol::{FileId, Layout, RegionId, ShardId, Time};
 
 use crate::worker::{Maintenance, TaskError};
@@ -20,7 +20,7 @@ impl Maintenance {
     /// Where a span's file was written, if that file's record names the span.
     pub async fn origin_if_saved(&self, span: SpanId) -> Result<Option<RegionId>, TaskError> {
         let records = self.records(vec![span.file]).await?;
-        Ok(records.get(&span.file).filter(|layout| names(layout, span)).map(|layout| layout.origin))
+        Ok(records.get(&span.file).filter(|layout| span.is_in(layout)).map(|layout| layout.origin))
     }
 
     /// Whether this region's copy of a saved file has been logged as done.
@@ -59,6 +59,30 @@ impl Maintenance {
         Ok(records)
     }
 
+    /// For each of `spans` whose file has a record, as far as this region knows, whether that names the span.
+    pub async fn are_named(
+        &self,
+        mut spans: Vec<SpanId>,
+    ) -> Result<BTreeMap<SpanId, bool>, TaskError> {
+        let shards = self.client.map().shards;
+        spans.retain(|span| shards.contains(span.file.home()));
+        spans.sort_unstable_by_key(|span| (span.file.home(), span.file, span.number));
+        let homes = spans.chunk_by(|a, b| a.file.home() == b.file.home());
+        let call =
+            |spans: &[SpanId]| AreNamed { shard: spans[0].file.home(), spans: spans.to_vec() };
+        let calls = Vec::from_iter(homes.flat_map(|it| it.chunks(AreNamed::MAX_SPANS)).map(call));
+        let ask = |call: AreNamed| async move {
+            let answers = self.client.call_replica(call.shard.into(), &call).await?;
+            Ok::<_, TaskError>(call.spans.into_iter().zip(answers))
+        };
+        let mut replies = stream::iter(calls).map(ask).buffer_unordered(FATE_CALLS_AT_ONCE);
+        let mut named = BTreeMap::new();
+        while let Some(answers) = replies.next().await {
+            named.extend(answers?.filter_map(|(span, is_named)| Some((span, is_named?))));
+        }
+        Ok(named)
+    }
+
     /// Sorts files into batches by their home shards. One whose id names no shard is left out.
     pub fn by_home(&self, mut files: Vec<FileId>) -> Vec<(ShardId, Vec<FileId>)> {
         let shards = self.client.map().shards;
@@ -69,9 +93,4 @@ impl Maintenance {
         let batches = homes.flat_map(|files| files.chunks(FATES_AT_ONCE));
         batches.map(|files| (files[0].home(), files.to_vec())).collect()
     }
-}
-
-/// Whether `span` is the one that `layout` has in its place.
-pub fn names(layout: &Layout, span: SpanId) -> bool {
-    layout.spans.get(span.number as usize) == Some(&span.span())
 }

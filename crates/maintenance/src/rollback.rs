@@ -122,6 +122,7 @@ impl Maintenance {
             (Some(_), Standing::RolledBack(_)) => {}
             (Some(highest), _) if own < highest => {
                 tracing::warn!(%disk, ?own, ?highest, "a disk is an older copy of itself");
+                self.progress.lock().entry(disk).or_default().rollbacks += 1;
                 set(Standing::RolledBack(highest), Some(highest.after_start()));
             }
             (Some(_), Standing::Unknown) => {

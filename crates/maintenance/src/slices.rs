@@ -80,8 +80,9 @@ pub async fn read(
             storage.try_read(context, TryReadBlock(ReadBlock { disk, block, pages })).await?
         }
         PageSource::Memory => worker.lend_block(BorrowBlock { block, pages }).await?,
-        PageSource::Region(origin) => {
-            worker.fetch_block(FetchBlock { origin, block, pages }).await?
+        PageSource::Region(origin) | PageSource::RegionUnlessCrowded(origin) => {
+            let unless_crowded = source != PageSource::Region(origin);
+            worker.fetch_block(FetchBlock { origin, block, pages, unless_crowded }).await?
         }
     };
     Ok((sums.map(|sums| rebind_sums(&sums, first_page, block, alias)), data))

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewater_consensus::{Disks, Host};
-use tidewater_kv::{KvError, Miss, State};
+use tidewater_kv::{KvError, Miss, Rehearsal, State};
 use tidewater_net::{Context, Env, Peer, Peers};
 use tidewater_protocol::node::{DataDisk, Past};
 use tidewater_protocol::{
@@ -21,6 +21,7 @@ use crate::census::Census;
 use crate::dates::Dates;
 use crate::detached::DetachedSteps;
 use crate::divergence::FollowedTermJumps;
+use crate::feed::Feeds;
 use crate::fetcher::{Admission, Fetcher};
 use crate::gate::WriteGate;
 use crate::holds::Holds;
@@ -67,6 +68,7 @@ pub struct Node {
     pub found_spans: FoundSpans,
     pub open_files: OpenFiles,
     pub watches: Watches,
+    pub feeds: Feeds,
     pub holds: Holds,
     pub absences: crate::absences::Absences,
     pub reserve: Reserve,
@@ -129,9 +131,11 @@ impl Node {
         let (peers, tide) = (Peers::new(env.clone()), Tide::load(&StoredMark::new(&disks), shown)?);
         let followed_term_jumps = FollowedTermJumps::load(&*disks.store)?;
         let (founding, fault) = (config.map.clone(), watch::Sender::new(None));
-        let of_groups = levels.clone();
-        let load =
-            move |group, state: &dyn State| Machine::load(group, &founding, &of_groups, state);
+        let (of_groups, feeds) = (levels.clone(), Feeds::default());
+        let stamps = feeds.stamps.clone();
+        let load = move |group, state: &dyn State| {
+            Machine::load(group, &founding, &of_groups, stamps.clone(), state)
+        };
         Ok(Node {
             env: env.clone(),
             id,
@@ -147,6 +151,7 @@ impl Node {
             found_spans: FoundSpans::default(),
             open_files: OpenFiles::default(),
             watches: Watches::default(),
+            feeds,
             holds: Holds::default(),
             absences: Default::default(),
             reserve: Reserve::default(),
@@ -227,7 +232,7 @@ impl Node {
         result.map_err(|fault| self.stop(fault))
     }
 
-    /// Like [`Node::read`], unless `read` needs a row that a slow disk has and memory has not.
+    /// Like [`Node::read`], unless `read` needs a row that the disk has and memory has not.
     pub fn read_resident<G: Group, R>(
         &self,
         group: G,
@@ -272,6 +277,25 @@ impl Node {
         for _ in 0..MAX_FETCHES_PER_READ {
             match self.read_resident(group, &mut read)? {
                 Ok(found) => return Ok(found),
+                Err(miss) => Box::pin(self.fetch(miss, &mut admission)).await?,
+            }
+        }
+        self.read(group, read)
+    }
+
+    /// Like [`Node::read_or_fetch`], for background work that scans the store. `read` is run as a [`Rehearsal`].
+    pub async fn rehearse_and_read<G: Group, R>(
+        &self,
+        group: G,
+        read: impl Fn(&G::Machine, &dyn State, Time) -> Result<R, KvError>,
+    ) -> Result<R, RpcError> {
+        let (mut rehearsal, mut admission) = (Rehearsal::default(), None);
+        for _ in 0..MAX_FETCHES_PER_READ {
+            let found = self.host.read(group.id(), |it, state, now| {
+                rehearsal.run(state, |state| read(G::machine(it), state, now))
+            });
+            match found? {
+                Ok(result) => return result.map_err(|fault| self.stop(fault)),
                 Err(miss) => Box::pin(self.fetch(miss, &mut admission)).await?,
             }
         }

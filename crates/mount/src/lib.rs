@@ -2,13 +2,16 @@
 //!
 //! * The kernel is told to remember no name and no attribute, so it asks for every step of a path.
 //!   `scout` answers them all with one request to the cluster. The kernel does keep contents, which
-//!   never change. With `--cache` the mount keeps answers too: see `cache`.
+//!   never change. With `--cache` it keeps names that exist too: see `cache`.
 //! * A file that is open to write is a `draft`: its last saved version, with this machine's changes. The
 //!   rules in `close` say which calls save it as the next version.
 //! * `locks` exclude between processes and between mounts, and `procfs` is all that looks into other processes.
 //!
 //! `fuse` translates the kernel's requests into calls of `fs`, where they get their meaning.
 //! A `snapshot` needs none of that, and has a server of its own.
+
+// The futures of a save nest too deeply for the default.
+#![recursion_limit = "256"]
 
 mod attributes;
 mod cache;
@@ -32,8 +35,10 @@ mod mount;
 mod openings;
 mod outages;
 mod pages_ahead;
+mod patience;
 mod procfs;
 mod reading;
+mod replacement;
 mod reply;
 mod scout;
 mod sightings;

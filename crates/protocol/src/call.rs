@@ -140,6 +140,8 @@ methods! {
     192 NameOpenFiles: Reader,
     218 GetOutlook: Reader,
     176 AwaitChange: Reader,
+    248 ListChanges: Reader,
+    249 AwaitDirChange: Reader,
     202 LastKnownLock: Reader,
     139 CountLinks: Reader,
 
@@ -292,6 +294,11 @@ methods! {
     140 FindMetadata: Reader | Storage,
     93 IsRolledBack: Meta | Storage,
     94 IsChecked: Meta | Storage,
+    95 FillBlock: Meta | Storage,
+    96 GetCopyRate: Admin,
+    97 AreNamed: Meta | Storage,
+    98 VerifyBlock: Admin,
+    99 SiftRecords: Meta | Storage,
     187 LookForLost: Reader,
     123 LastCopied: Reader,
     129 ConfirmBlocks: Meta | Storage,
@@ -316,7 +323,7 @@ impl Method {
         is_listing
             || matches!(self, ListSnapshots | ReadSnapshot | GetSlice | IsSliceReplicated)
             || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
-            || matches!(self, LookForLost | ListQuotas | ListOwners)
+            || matches!(self, LookForLost | ListQuotas | ListOwners | ListChanges)
             || matches!(self, GetTailAt | Pin | FindMetadata | ListUnfinished)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
     }

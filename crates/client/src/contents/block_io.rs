@@ -196,6 +196,20 @@ impl BlockIo {
         Ok(Block::check(block, sums, data)?)
     }
 
+    /// Reads some pages of a block, and checks their CRCs.
+    pub async fn read_part(
+        &self,
+        map: &ClusterMap,
+        at: DiskAt,
+        block: BlockId,
+        pages: Range<u32>,
+    ) -> Result<Pages, BlockError> {
+        let peer = self.peer(map, at.node, block.span.block_bytes())?;
+        let call = ReadBlock { disk: at.disk, block, pages };
+        let (sums, data) = self.call(&peer, &call, Bytes::new()).await?;
+        Ok(Pages::check(block, call.pages, sums, data)?)
+    }
+
     /// Stores a new block durably. Only a node may do this: a writer stores whole spans.
     pub async fn write_block(
         &self,
@@ -272,12 +286,26 @@ impl BlockIo {
         (node, peer): (NodeId, &Peer),
         call: ReadBlock,
     ) -> Result<Pages, BlockError> {
-        let read = |source| self.get_pages(peer, source, call.block, call.pages.clone());
-        match read(PageSource::DiskUnlessCrowded(call.disk)).await {
+        let sources = [PageSource::DiskUnlessCrowded(call.disk), PageSource::Disk(call.disk)];
+        self.get_or_borrow(map, (node, peer), sources, call.block, call.pages).await
+    }
+
+    /// Asks `node`, a lender if the block is crowded there, and failing that `node` again.
+    async fn get_or_borrow(
+        &self,
+        map: &ClusterMap,
+        (node, peer): (NodeId, &Peer),
+        [unless_crowded, anyway]: [PageSource; 2],
+        block: BlockId,
+        pages: Range<u32>,
+    ) -> Result<Pages, BlockError> {
+        let read = |source| self.get_pages(peer, source, block, pages.clone());
+        match read(unless_crowded).await {
             Err(BlockError::Refused(BlockServiceError::Crowded(count))) => {
-                match self.borrow_pages(map, node, count, &call).await {
+                // Boxed, so that the usual read does not carry the room for these.
+                match Box::pin(self.borrow_pages(map, node, count, block, &pages)).await {
                     Some(pages) => Ok(pages),
-                    None => read(PageSource::Disk(call.disk)).await,
+                    None => Box::pin(read(anyway)).await,
                 }
             }
             answer => answer,
@@ -306,8 +334,9 @@ impl BlockIo {
             (None, PageSource::Memory) => {
                 self.call(peer, &BorrowBlock { block, pages }, none).await
             }
-            (None, PageSource::Region(origin)) => {
-                self.call(peer, &FetchBlock { origin, block, pages }, none).await
+            (None, PageSource::Region(origin) | PageSource::RegionUnlessCrowded(origin)) => {
+                let unless_crowded = source != PageSource::Region(origin);
+                self.call(peer, &FetchBlock { origin, block, pages, unless_crowded }, none).await
             }
         }?;
         self.accept(block, wanted, answer).await
@@ -330,7 +359,8 @@ impl BlockIo {
         map: &ClusterMap,
         holder: NodeId,
         count: u8,
-        &ReadBlock { block, ref pages, .. }: &ReadBlock,
+        block: BlockId,
+        pages: &Range<u32>,
     ) -> Option<Pages> {
         let lenders = lenders(map, map.nodes.get(&holder)?.region, block);
         let turn = (self.env.random() as usize).checked_rem(lenders.len().min(count.into()))?;
@@ -362,7 +392,8 @@ impl BlockIo {
         pages: Range<u32>,
     ) -> Result<Pages, BlockError> {
         let peer = self.peer(map, courier, pages.len() * PAGE_BYTES)?;
-        self.get_pages(&peer, PageSource::Region(origin), block, pages).await
+        let sources = [PageSource::RegionUnlessCrowded(origin), PageSource::Region(origin)];
+        self.get_or_borrow(map, (courier, &peer), sources, block, pages).await
     }
 
     /// The connection for a call that moves that many bytes.

@@ -19,6 +19,7 @@ use super::prefixes::Prefixes;
 use super::spool::KEEP_FOR;
 use super::upload::Turns;
 use super::{Draft, Room};
+use crate::cache::Cache;
 use crate::changes::Changes;
 use crate::close::Decision;
 use crate::ctimes::Ctimes;
@@ -26,6 +27,7 @@ use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inodes, Place};
 use crate::locks::Locks;
 use crate::outages::Outages;
+use crate::patience::Patience;
 use crate::procfs::{Pid, Processes};
 use crate::stats::Counters;
 
@@ -54,6 +56,8 @@ pub struct DraftTable {
     pub anchors: Anchors,
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
+    pub cache: Option<Cache>,
+    pub patience: Option<Patience>,
     pub ctimes: Ctimes,
     pub locks: Arc<Locks>,
     pub occupancies: Occupancies,
@@ -102,6 +106,7 @@ impl DraftTable {
         client: Client,
         room: Room,
         locks: Locks,
+        (cache, patience): (Option<Cache>, Option<Patience>),
         processes: Arc<dyn Processes>,
     ) -> DraftTable {
         let (changes, stats) = (Arc::new(Changes::new()), Arc::new(Counters::default()));
@@ -118,6 +123,8 @@ impl DraftTable {
             outdated: Mutex::default(),
             inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
+            cache,
+            patience,
             ctimes: Ctimes::default(),
             locks: locks.into(),
             occupancies: Occupancies::default(),
@@ -248,7 +255,13 @@ impl DraftTable {
             self.forget_outdated(&mut outdated, place);
         }
         drop(outdated);
+        self.note_change(place);
+    }
+
+    /// The file at `place` has changed, other than by a call of the kernel's that names it.
+    pub fn note_change(&self, place: &Place) {
         self.changes.note(place);
+        self.cache.iter().for_each(|it| it.note_change(&self.inodes, place));
     }
 
     /// What appends create there from now on does not follow the bytes that a new file has lost.

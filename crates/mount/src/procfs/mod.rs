@@ -2,11 +2,12 @@
 //!
 //! A FUSE request names only the calling thread. [`Processes`] answers the other questions: whose thread
 //! it is, whether it is dying, which descriptors it has, and which system call it is in. Only a process
-//! that has made a request, and its ancestors, are looked at, but for [`Processes::is_any_killed_unmapping`].
+//! that has made a request, and its ancestors, are looked at, but for [`Processes::is_any_killed_unmapping`] and [`Holders`].
 
 mod descriptor;
 mod ending;
 mod exec;
+mod holders;
 mod kept;
 mod lineage;
 mod maps;
@@ -24,10 +25,11 @@ use std::path::Path;
 pub use ending::Ending;
 pub use exec::unless_in_exec;
 use futures::future::BoxFuture;
+pub use holders::{Holders, has_kernel_locks, mounts_of};
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
 pub use real::Procfs;
 pub use shortage::Sight;
-pub use system_call::{Grip, SystemCall, Window};
+pub use system_call::{Grip, Purpose, SystemCall, Window};
 pub use writing_call::{Action, Finding, WritingCall};
 
 /// The id of a process or of a thread. It is 0 for a caller outside the mount's pid namespace.
@@ -145,6 +147,16 @@ pub trait Processes: Send + Sync {
 
     /// Whether the thread has ended, or will as soon as its call returns.
     fn is_doomed(&self, thread: Pid) -> bool;
+
+    /// Unlike [`Processes::thread`], this looks again while the thread waits.
+    fn life_now(&self, thread: Pid) -> Option<Life> {
+        self.thread(thread).map(|it| it.life)
+    }
+
+    /// Whether a signal that asks a program to stop is waiting for the thread's call to return.
+    fn is_told_to_stop(&self, _thread: Pid) -> bool {
+        false
+    }
 
     /// Whether a signal is seen to be ending the process. That shows from when it lets go of its memory until it is reaped.
     fn is_being_killed(&self, process: Pid) -> bool;

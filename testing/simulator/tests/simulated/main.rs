@@ -42,8 +42,10 @@ mod repeats;
 mod restored_loops;
 mod rounds;
 mod seeds;
+mod slow_nodes;
 mod slow_ways;
 mod spreading;
+mod stalled_learners;
 mod starting;
 mod status;
 mod subtrees;
@@ -51,6 +53,7 @@ mod timeouts;
 mod top;
 mod upgrades;
 mod versions;
+mod watching;
 mod write_port;
 
 use std::ops::{ControlFlow, Range};
