@@ -39,3 +39,7 @@ The same nine machines and load, for 200 s, with a development build of the rele
 
 No answer was wrong, and the ledgers matched. `check --contents` reported no problem in 12,396 files and 27,915 blocks in each region. The quota's 13,760 entries and 54,992,657 live bytes were exactly those of a walk.
 1,174 calls failed, and the longest wait was 19 s. The marks' device again kept its unsynced writes.
+
+## Power cuts once more, for 0.3.0
+
+**The question:** a learner now applies before its own sync, and a seal is upheld with no sync. Do saved writes, and what readers have seen, outlast a real loss of power? This time the marks' device loses its unsynced writes too.
