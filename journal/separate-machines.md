@@ -43,3 +43,11 @@ No answer was wrong, and the ledgers matched. `check --contents` reported no pro
 ## Power cuts once more, for 0.3.0
 
 **The question:** a learner now applies before its own sync, and a seal is upheld with no sync. Do saved writes, and what readers have seen, outlast a real loss of power? This time the marks' device loses its unsynced writes too.
+
+`ef3e683a` without LTO, on three regions of 3 metadata and 4 storage machines of two cores, with the load on three more that kept their power. 1,800 clients offered 4,500 calls a second for 235 s, with ten times the main job's writes.
+Power was cut 12 times: on each voter once, on a learner, on a storage node, twice in the whole primary, once in the west, once in the north while it was cut off, and twice everywhere. The marks in shared memory were removed each time.
+
+No answer was wrong, and the ledgers matched. `check --contents` found no problem in 38,897 files and 124,005 blocks in each region. No node took its disk for an old one.
+6,100 writes from other regions were refused and 813 were left unknown, 29 calls were told to retry, and the longest wait was 33 s. One machine's cut did not show in the rate. A whole region served again about 7 s after its nodes were started.
+
+**Not shown:** the load checks each client's reads against its own ledger, so it would not see every case of a tide mark that goes back. The audit does, with modelled power cuts.
