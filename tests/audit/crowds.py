@@ -1,13 +1,34 @@
-"""Floods and short stalls, which may fail no call, and what `top` says of a flood."""
+"""Crowds of writers in the background. Floods and short stalls, which may fail no call, and what `top` says of a flood."""
 
 import json
+import random
 import subprocess
+from pathlib import Path
+from typing import Any
 
 from clients import now
 from faults import Nemesis, fault
 from rig import BINARY, within
+from rounds import REGIONS
 
 FLOODER = 1003
+
+
+def write_in_crowds(world: Any, name: int | str) -> None:
+    """A crowd visits one region after another. While it stays, all clients there send their occasional writes by datagram."""
+    draw = random.Random(f"{world.seed} crowd {name}")
+    while not world.ending.wait(1):
+        number, region = next(world.record.numbers), draw.choice(REGIONS)
+        rate = 150 * len(world.cluster.nodes(role="meta", region=region)) + 150
+        flags = ["--top", f"/crowd-{number}", "--seed", number, "--rate", rate, "--clients", rate // 5, "--threads", 2]
+        flags += ["--duration", "30s", "--warm-up", "1s", "--region", region, "--json"]
+        words = [BINARY, "bench", "run", Path(__file__).with_name("writers.toml"), *map(str, flags)]
+        with open(world.out / "bench.log", "a") as log:
+            done = subprocess.run(words, env=world.everywhere(), stdout=subprocess.PIPE, stderr=log)
+        report = json.loads(done.stdout or "{}")
+        world.record.add("bench", calls=sum(op["count"] for op in report.get("ops", {}).values()), crowd=region)
+        said = f"/crowd-{number} in {region}: {report.get('wrong_examples')}"
+        world.record.duty("X11", "crowd-found-wrong-answers", not report.get("wrong_answers"), said)
 
 
 @fault(2)

@@ -10,6 +10,7 @@ from rig import within
 from rounds import Round, story
 
 ANSWERED = r'tidewater_port_calls_total\{[^}]*outcome="answered"[^}]*\} (\S+)'
+WRITES = r'tidewater_port_calls_total\{[^}]*outcome="write"[^}]*\} (\S+)'
 READS = r'tidewater_calls_total\{[^}]*method="(?:(?:Lookup|List)(?:ByPath)?|StatDir|GetLayout)"[^}]*\} (\S+)'
 
 
@@ -22,15 +23,15 @@ def total(pattern: str, metrics: str) -> int:
 
 
 def count(n: Nemesis, node: dict) -> None:
-    """Records each second how many reads a metadata node has answered, and how many of them by datagram."""
+    """Records each second how many reads a metadata node has answered, and how many of them by datagram, and its writes by datagram."""
     before = None
     while not n.world.ending.wait(1):
         t0, (status, metrics) = now(), page(node, "metrics")
         if status != 200:
             continue
-        after = t0, total(ANSWERED, metrics), total(READS, metrics)
+        after = t0, total(ANSWERED, metrics), total(READS, metrics), total(WRITES, metrics)
         if before and after[1] >= before[1] and after[2] >= before[2]:
-            counts = dict(answered=after[1] - before[1], reads=after[2] - before[2])
+            counts = dict(answered=after[1] - before[1], reads=after[2] - before[2], writes=max(0, after[3] - before[3]))
             n.record.add("datagrams", region=node["region"], t0=before[0], t1=now(), **counts)
         before = after
 
