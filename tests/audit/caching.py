@@ -42,13 +42,13 @@ def guarded(r: Round) -> None:
 
 
 def misled(r: Round) -> None:
-    """As `overtaken`, by a mount that had looked at every name, once the time of its cache is over."""
+    """As `overtaken`, by a mount that has just looked at every name. No path of these writes passes a directory that has moved."""
     mover, (client,) = r.set_up(*OVERTAKEN), r.processes(1)
     arrived(client, "taken")
     for path in [*OVERTAKEN[1], "d", "d/f"]:
         client.attempt("describe", client.local(path)), client.attempt("listdir", client.local(os.path.dirname(path)))
     change, write = r.random.choice(overtakings(r, mover, client))
-    need(change()), time.sleep(CACHE_SECONDS + 0.5), write()
+    need(change()), write()
     r.commands("east")[0].tree()
 
 
@@ -85,7 +85,7 @@ def shelved(r: Round) -> None:
 
 
 # In these the directories on each path stay where they are.
-BORROWED = "race race crowd counter locked_read".split()
+BORROWED = "race race crowd emptied emptied counter locked_read versions claim".split()
 
 
 @story
