@@ -1,6 +1,6 @@
 //! Writes by datagram, which clients send only while a crowd writes through their node.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
@@ -15,6 +15,7 @@ use tidewater_protocol::{
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Caller, Cluster, Shape};
 use tidewater_simulator::history::Outcome;
+use tidewater_simulator::moves::move_primary;
 use tidewater_simulator::sim::{Death, Detail, Route, Side, Trouble, World};
 use tidewater_simulator::sweep::{cores, sweep};
 use tokio::time::{Instant, sleep};
@@ -193,8 +194,7 @@ async fn make_names(world: &World, client: &Client, dir: &str) -> Result<Vec<Str
 }
 
 /// The checker of histories cannot search among so many unknown outcomes, so each client judges its own names.
-#[test]
-fn a_crowd_writes_while_packets_are_lost_repeated_and_overtaken_and_nodes_die() {
+fn check_crowd(seeds: Range<u64>, faults: impl AsyncFn(&Cluster) -> Result<(), Violation> + Sync) {
     let scenario = async |world: World| {
         let cluster = &Cluster::found(world, Shape { regions: 2, ..Shape::default() }).await?;
         let world = &cluster.world;
@@ -211,19 +211,7 @@ fn a_crowd_writes_while_packets_are_lost_repeated_and_overtaken_and_nodes_die() 
                 counts.iter().all(|&it| it >= 20).then_some(()).ok_or(format!("only {counts:?}"))
             };
             world.until(5000 * MS, is_in_use).await?;
-            let troubles =
-                [Trouble::DatagramLoss(0.05), Trouble::Duplication(0.2), Trouble::Stall(0.05)];
-            let troubles = troubles.map(|it| world.afflict(Route::around(Side::Clients), it));
-            sleep(world.draw_ms(50..300)).await;
-            let victims = [EAST, WEST].map(|it| world.pick(&cluster.nodes(it, NodeKind::Meta)));
-            victims
-                .iter()
-                .for_each(|it| it.machine.stop(world.pick(&[Death::Kill, Death::PowerCut])));
-            sleep(world.draw_ms(0..1000)).await;
-            victims.iter().for_each(|it| it.start());
-            sleep(1000 * MS).await;
-            troubles.into_iter().for_each(|it| world.mend(it));
-            Ok(())
+            faults(cluster).await
         };
         let names =
             try_join_all(clients.iter().map(|(client, dir)| make_names(world, client, dir)));
@@ -236,9 +224,38 @@ fn a_crowd_writes_while_packets_are_lost_repeated_and_overtaken_and_nodes_die() 
         Ok::<_, Violation>(())
     };
     let run = |seed| World::run(seed, Detail::from_environment(), scenario);
-    sweep(0..4, cores(), run, |_, report| {
+    sweep(seeds, cores(), run, |_, report| {
         report.assert_passed();
         ControlFlow::<()>::Continue(())
+    });
+}
+
+#[test]
+fn a_crowd_writes_while_packets_are_lost_repeated_and_overtaken_and_nodes_die() {
+    check_crowd(0..4, async |cluster| {
+        let world = &cluster.world;
+        let troubles =
+            [Trouble::DatagramLoss(0.05), Trouble::Duplication(0.2), Trouble::Stall(0.05)];
+        let troubles = troubles.map(|it| world.afflict(Route::around(Side::Clients), it));
+        sleep(world.draw_ms(50..300)).await;
+        let victims = [EAST, WEST].map(|it| world.pick(&cluster.nodes(it, NodeKind::Meta)));
+        victims.iter().for_each(|it| it.machine.stop(world.pick(&[Death::Kill, Death::PowerCut])));
+        sleep(world.draw_ms(0..1000)).await;
+        victims.iter().for_each(|it| it.start());
+        sleep(1000 * MS).await;
+        troubles.into_iter().for_each(|it| world.mend(it));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_crowd_writes_while_the_primary_moves_and_packets_are_lost_and_repeated() {
+    check_crowd(0..2, async |cluster| {
+        let troubles = [Trouble::DatagramLoss(0.05), Trouble::Duplication(0.2)];
+        let troubles = troubles.map(|it| cluster.world.afflict(Route::around(Side::Clients), it));
+        move_primary(cluster, WEST).await?;
+        troubles.into_iter().for_each(|it| cluster.world.mend(it));
+        Ok(())
     });
 }
 

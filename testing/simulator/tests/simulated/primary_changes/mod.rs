@@ -5,6 +5,7 @@ mod lease;
 mod moves;
 mod old_clients;
 mod promotions;
+mod stalled_disks;
 mod traps;
 mod watchers;
 
