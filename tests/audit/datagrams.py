@@ -31,7 +31,9 @@ def count(n: Nemesis, node: dict) -> None:
             continue
         after = t0, total(ANSWERED, metrics), total(READS, metrics), total(WRITES, metrics)
         if before and after[1] >= before[1] and after[2] >= before[2]:
-            counts = dict(answered=after[1] - before[1], reads=after[2] - before[2], writes=max(0, after[3] - before[3]))
+            counts = dict(
+                answered=after[1] - before[1], reads=after[2] - before[2], writes=max(0, after[3] - before[3])
+            )
             n.record.add("datagrams", region=node["region"], t0=before[0], t1=now(), **counts)
         before = after
 
