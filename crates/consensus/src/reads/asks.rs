@@ -213,10 +213,11 @@ impl Asks {
         Some((node, ticket, peer.mirror.ask()))
     }
 
-    /// The open asks whose age has just doubled again. A peer that is out of reach gets each ask only once.
-    pub fn due_for_repeat(&self) -> impl Iterator<Item = (NodeId, RoundId, Ask)> {
-        let is_due = |it: &&Asked| {
-            it.is_overdue(self.retries) && (self.retries - it.at_retry).is_power_of_two()
+    /// The late asks whose age `has_doubled` again just now, or else the other late ones. A peer that is out of reach gets each ask only once.
+    pub fn overdue(&self, has_doubled: bool) -> impl Iterator<Item = (NodeId, RoundId, Ask)> {
+        let is_due = move |it: &&Asked| {
+            it.is_overdue(self.retries)
+                && (self.retries - it.at_retry).is_power_of_two() == has_doubled
         };
         self.peers.iter().filter(|(_, peer)| !peer.is_out_of_reach).filter_map(
             move |(&node, peer)| {

@@ -24,6 +24,10 @@ const MIN_RETRY_PERIOD: Duration = Duration::from_millis(2);
 /// In a longer queue every ask is repeated. With 10 ms, those repeats bring on the collapse of `simulated/overload.rs`.
 const MAX_RETRY_PERIOD: Duration = Duration::from_millis(100);
 
+/// A late ask is repeated whenever its age has doubled, so a few losses in a row would hold a read up for long. So while a read is
+/// late, each retry repeats the late asks, at the price of one prompt answer. A network that delivers little earns few. So many can be saved.
+const MAX_SPARE_REPEATS: u32 = 8;
+
 /// One thread's asks and their answers. It has no socket or timer of its own.
 pub struct BatchConfirmer<M: Machine> {
     host: Host<M>,
@@ -35,6 +39,9 @@ pub struct BatchConfirmer<M: Machine> {
     now: Instant,
     retry_at: Option<Instant>,
     retry_period: Duration,
+    /// See [`MAX_SPARE_REPEATS`]. And the count of retries when the last was spent.
+    spare_repeats: u32,
+    repeated_at: Option<u64>,
     /// The last ask to each peer, and when it first left, until it is answered.
     departures: BTreeMap<NodeId, (RoundId, Instant)>,
     repeats: Vec<(NodeId, RoundId, Ask)>,
@@ -100,6 +107,8 @@ impl<M: Machine> BatchConfirmer<M> {
             now: Instant::now(),
             retry_at: None,
             retry_period: MIN_RETRY_PERIOD,
+            spare_repeats: 0,
+            repeated_at: None,
             departures: BTreeMap::new(),
             repeats: Vec::new(),
         }
@@ -176,6 +185,12 @@ impl<M: Machine> BatchConfirmer<M> {
     fn ask(&mut self, look: Look, need: Need, voters: &Voters) -> Confirming {
         if look.is_late {
             self.asks.want_all_anew(voters);
+            if self.spare_repeats > 0
+                && self.repeated_at.replace(self.asks.retries) != Some(self.asks.retries)
+            {
+                self.spare_repeats -= 1;
+                self.repeats.extend(self.asks.overdue(false));
+            }
         }
         self.retry_at.get_or_insert(self.now + self.retry_period);
         if !self.asks.want_enough(need, voters) {
@@ -207,6 +222,9 @@ impl<M: Machine> BatchConfirmer<M> {
     ) {
         if let Some(&(_, left)) = self.departures.get(&from).filter(|it| it.0 == ticket) {
             self.departures.remove(&from);
+            if self.now - left <= self.retry_period {
+                self.spare_repeats = MAX_SPARE_REPEATS.min(self.spare_repeats + 1);
+            }
             // One answer from a peer that was paused must not count for much.
             let round_trip = (self.now - left).min(2 * self.retry_period);
             let period = (7 * self.retry_period + round_trip) / 8;
@@ -233,7 +251,7 @@ impl<M: Machine> BatchConfirmer<M> {
         if self.retry_at.take_if(|due| *due <= now).is_some() {
             self.asks.handle_retry();
             self.repeats.clear();
-            self.repeats.extend(self.asks.due_for_repeat());
+            self.repeats.extend(self.asks.overdue(true));
             self.events += 1;
         }
     }
