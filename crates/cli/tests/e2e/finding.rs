@@ -116,4 +116,8 @@ fn watch_prints_each_batch_and_goes_on_from_a_cursor_after_every_node_was_killed
 
     cluster.fails(&format!("watch /other --from {cursor}"), 2, "not a cursor of this directory");
     cluster.fails("watch /w/c", 1, "not a directory");
+    cluster.ok("snapshot create /w s");
+    for path in ["/.snapshots", "/.snapshots/s"] {
+        cluster.fails(&format!("watch {path}"), 2, "snapshots cannot be watched");
+    }
 }

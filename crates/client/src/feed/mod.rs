@@ -77,6 +77,8 @@ impl Watcher {
         };
         if client.past.is_some() {
             return Err(Error::Config("the past does not change, and cannot be watched".into()));
+        } else if client.shared.snapshots.has_dir(dir) {
+            return Err(Error::Config("snapshots cannot be watched".into()));
         }
         let subject = (client.map().cluster, dir);
         let foreign = || Error::Config("that is not a cursor of this directory".into());
