@@ -15,7 +15,7 @@ use crate::{Frame, FrameKind, Line};
 
 /// Handlers share their threads with consensus, and calls pile up in them just when that is behind. So from the first figure on
 /// their callers are told that the node is crowded, and from the second on calls are deferred. That is 80 ms of a crowd's calls.
-const CROWDED_CALLS: usize = 256;
+pub const CROWDED_CALLS: usize = 256;
 const MAX_CALLS: usize = 2048;
 
 pub fn are_handlers_full(shared: &Shared) -> bool {

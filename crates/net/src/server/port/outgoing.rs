@@ -7,6 +7,7 @@ use tidewater_protocol::codec;
 
 use super::Progress;
 use super::backlog::CROWDED_WAIT;
+use super::handover::CROWDED_CALLS;
 use super::packets::Packets;
 use crate::datagram::{Caller, DatagramSocket, News, Replies, Source};
 
@@ -30,9 +31,10 @@ pub struct ReplyTo {
 }
 
 impl ReplyTo {
-    /// A long wait shows a crowd, wherever the queue is. A handler would only start the call afresh, at a higher cost.
-    pub fn handle_wait(&mut self, waited: Duration) {
-        self.is_crowded |= waited >= CROWDED_WAIT;
+    /// A long wait among many `calls` shows a crowd, wherever the queue is. A handler would only start the call afresh, at a
+    /// higher cost. A long wait among few is for a peer that is away, and must not make the caller take the cluster for busy.
+    pub fn handle_wait(&mut self, waited: Duration, calls: usize) {
+        self.is_crowded |= waited >= CROWDED_WAIT && calls >= CROWDED_CALLS;
     }
 
     /// How much of a wait counts toward a timeout.

@@ -342,7 +342,7 @@ impl<F: FastPath> Round<F> {
                 }
                 self.fast_path.prefetch(&calls);
                 for packet in rest.split_off_mut(..count).expect("it has that many") {
-                    packet.to.handle_wait(self.now - batch.began);
+                    packet.to.handle_wait(self.now - batch.began, held_before + self.waiting.len());
                     self.serve(
                         &packet.to,
                         packet.calls(&held.records),
@@ -438,12 +438,13 @@ impl<F: FastPath> Round<F> {
     }
 
     fn poll_waiting(&mut self) {
+        let calls = self.held.calls() + self.waiting.len();
         let mut waiting = std::mem::take(&mut self.waiting);
         // The calls of one packet lie together, and their replies share one too.
         let mut unsealed: Option<ReplyTo> = None;
         waiting.retain_mut(|Waiting { call, to, arrival, began, epoch, message }| {
             unsealed.take_if(|it| !it.is(to)).inspect(|it| self.outgoing.seal(it));
-            to.handle_wait(self.now - *began);
+            to.handle_wait(self.now - *began, calls);
             let (waited, reply) = (
                 to.discount(self.now - *began),
                 self.outgoing.reply(to, arrival.id, arrival.is_repeat),
