@@ -50,6 +50,11 @@ impl Witness {
         all.entry(group).or_default().lines.iter().map(|(line, _)| line.clone()).collect()
     }
 
+    /// The log time of the group's last line.
+    pub fn last_time(&self, group: GroupId) -> Time {
+        self.0.lock()[&group].lines.last().expect("it has a line").1
+    }
+
     /// The witness of another history, which goes on from the first `count` lines of this one.
     pub fn up_to(&self, group: GroupId, count: usize) -> Witness {
         let lines = self.0.lock()[&group].lines[..count].to_vec();

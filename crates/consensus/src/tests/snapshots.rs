@@ -15,6 +15,11 @@ fn with_laggard(groups: u16) -> Cluster {
     let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[4]), groups, TINY);
     cluster.fill(5);
     cluster.catch_up(4);
+    // A learner applies before its sync. Its safe time tells what its disk has.
+    for group in cluster.groups.clone() {
+        let last = cluster.witness.last_time(group);
+        cluster.wait(|cluster| cluster.process(4).shared.safe_time(group) >= last);
+    }
     cluster.kill(4);
     cluster.fill(95);
     cluster.run(1000);
