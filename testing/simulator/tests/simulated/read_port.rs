@@ -272,7 +272,8 @@ fn a_held_read_never_finds_a_moved_directory_without_what_it_had_before_the_move
         }
 
         let peers = Side::of(set.iter().filter(|it| it.id != node.id).map(|it| &it.machine));
-        let lag = Trouble::Lag(Duration::from_millis(60));
+        // Longer than the two writes take, and shorter than the port keeps a read.
+        let lag = Trouble::Lag(Duration::from_millis(40));
         let lag = cluster.world.afflict(Route::one_way(peers, Side::of([&node.machine])), lag);
         let ([first, held, other], of_old, of_new) = (&mut crowd[..], list(&old), list("new"))
         else {
