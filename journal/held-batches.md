@@ -37,6 +37,28 @@ Three voters on three cores of a busy shared machine, the main job from 9,000 cl
 | The kernel's share of the ports' samples there | 23% | 45% |
 | 50,000 a second with `--zipf 0`: µs, and the slowest 1% of `stat` in ms | 21.4; 11.3 | 17.6; 5.4 |
 | The same with `--hot-file 0.5` | 20.4; 33.6 | 16.1; 5.4 |
+| 40,000 a second with `--voters 5 --users` | 28.4; 10.0 | 24.9; 8.4 |
+
+No answer was wrong. The trees had 200,000 files, and fitted the index. The old build was overloaded in the first row, which makes its rounds large and cheap. The kernel does the same work for a call in both builds,
+so its share says more: the port went from 4.3 times the kernel's time to 2.2.
+
+`bench op lookup` in two regions on eight cores, in two alternating runs of 2 s:
+
+| | Before | With steps 1 to 4 |
+|---|---|---|
+| One call at a time, median µs, in the primary | 79, 72 | 74, 70 |
+| The same elsewhere | 199, 194 | 63, 69 |
+| 8 clients with 512 calls, thousands a second, in the primary | 323, 353 | 527, 561 |
+| The same elsewhere | 335, 379 | 638, 671 |
+
+**The gain of each step by itself was not measured**, and nothing here was run on a quiet machine. The study's prototypes had these, at 80,000 reads a second and node: the poll took a learner's other threads from 3.7 µs a read to 0.8, and held batches with an index took its port from 12.8 to 8.0.
+
+## What stands in the way now
+
+**Rounds.** A call cost the port 12.6 µs at 30,000 a second and node, and 16 to 18 at 17,000. That fits about 7 µs for a call and 150 µs for each round, on that busy machine. A round takes three wake-ups: its timer, the peer's ask, and the answer to its own.
+The profile shows no single place for that time, so we take it for cold caches. Gathering for up to 2 ms should halve it, for half a millisecond more in the median. That change is a dozen lines in `intake.rs`, and has not been measured.
+
+The rest is flat. Of the samples at 90,000 a second, the kernel has 45%, copying 5%, the voters' judgement 4%, AES 4%, and nothing else over 3%.
 
 ## What failed, and wrong guesses
 
