@@ -78,6 +78,10 @@ impl Shard {
 
     fn rehearse_steps(&self, state: &dyn State, steps: &Steps) -> Result<bool, KvError> {
         let mut is_all = steps.sweep.is_none();
+        // A directory that grows large begins its index only at a level that has one.
+        if !steps.settles.is_empty() {
+            level::of(state)?;
+        }
         for settle in &steps.settles {
             if settle.effects.iter().any(tally::counts) {
                 tally::before(state, steps.leadership)?;
