@@ -5,8 +5,8 @@
 A study put a GB at 4.5 CPU-seconds to write and 1.6 to read, where TCP with AES-GCM alone takes 0.7. A writer made five passes over each span, a storage node four, of which two computed the same CRCs, and a reader three.
 A block of 4 MiB does not fit a core's cache, so each pass waited for memory. The aims were 0.6 of the time for a write, and 0.7 for a read.
 
-**The limit** is what no design with these checks can leave out: the kernel's copies and pages, AES-GCM, and BLAKE3 at each end. In the profile of `bench op write` those are 2.4 of the 5.2 CPU-seconds that a GB took there, or 0.46.
-For a read they are 1.1 of 1.9, or 0.57. So each aim needed three quarters of all else to go, the fingerprints, the parity and the benchmark's own work included.
+**The limit** is what no design with these checks can leave out: the kernel's copies and pages, AES-GCM, and BLAKE3 at each end. In the profile of `bench op write` those are 2.5 of the 5.2 CPU-seconds that a GB took there, or 0.48.
+For a read they are 1.1 of 1.9, or 0.59. So each aim needed three quarters of all else to go, the fingerprints, the parity and the benchmark's own work included.
 
 ## What was built
 

@@ -27,7 +27,7 @@ use crate::calls::Lane;
 use crate::gather::DISK_TIMEOUT;
 use crate::holding::SpanPresence;
 use crate::kept::{Limits, TtlCache};
-use crate::lending::reply;
+use crate::lending::{reply, stall_step_for};
 use crate::long_link::SMALL_SPAN_BYTES;
 use crate::mirror::POLL_PERIOD;
 use crate::sources::SourceQueues;
@@ -289,7 +289,12 @@ impl Maintenance {
             until_urgent(trip).await;
             let map = self.client.map();
             let is_near = map.nodes.get(&node).is_some_and(|it| it.region == self.region);
-            let step = if is_near { STALL_STEP } else { DISK_TIMEOUT };
+            // A herd makes its region's nodes slow, and a large span that they hold must not cross again for that.
+            let step = match is_near {
+                true if id.len <= SMALL_SPAN_BYTES => STALL_STEP,
+                true => stall_step_for(id),
+                false => DISK_TIMEOUT,
+            };
             _ = timeout(DISK_TIMEOUT, Box::pin(self.urgent.until_stalled(&map, node, step))).await;
         };
         let look = || self.holding_until(id, self.region, give_up);
@@ -311,19 +316,19 @@ impl Maintenance {
         let reads = &contents::Progress::default();
         self.courier
             .arrivals
-            .watch(id, reads, self.read_and_store(trip, id, sources, holding, reads))
+            .watch(id, reads, self.read_and_store(trip, (id, origin), sources, holding, reads))
             .await
     }
 
     async fn read_and_store(
         &self,
         trip: &Trip,
-        id: SpanId,
+        (id, origin): (SpanId, RegionId),
         sources: Vec<RegionId>,
         holding: SpanPresence,
         reads: &contents::Progress,
     ) -> Ending {
-        let span = self.read_for(trip, id, sources, reads).await.map(Arc::new);
+        let span = self.read_for(trip, (id, origin), sources, reads).await.map(Arc::new);
         trip.send_modify(|progress| progress.span = Some(span.clone()));
         match span {
             Ok(span) => match self.store(&span, holding).await {
@@ -342,7 +347,7 @@ impl Maintenance {
     async fn read_for(
         &self,
         trip: &Trip,
-        id: SpanId,
+        (id, origin): (SpanId, RegionId),
         sources: Vec<RegionId>,
         reads: &contents::Progress,
     ) -> Result<CodedSpan, BlockServiceError> {
@@ -367,7 +372,7 @@ impl Maintenance {
             }
         }
         if sources.first() != Some(&self.region)
-            && let Some(span) = Box::pin(self.borrow_span(id)).await
+            && let Some(span) = Box::pin(self.borrow_span(id, origin)).await
         {
             return Ok(span);
         }

@@ -11,9 +11,9 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidewater_blocks::{Block, CodedSpan, Pages};
 use tidewater_client::contents::STALL_STEP;
-use tidewater_protocol::block::{BlockId, BlockServiceError, BorrowBlock, SpanId};
+use tidewater_protocol::block::{BlockId, BlockServiceError, BorrowBlock, FetchBlock, SpanId};
 use tidewater_protocol::fetch::{SHORT_SPAN_BYTES, couriers};
-use tidewater_protocol::{NodeId, RpcError};
+use tidewater_protocol::{Call, NodeId, RegionId, RpcError};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
@@ -79,7 +79,10 @@ impl Maintenance {
         };
         let read = async || match from_disk().await {
             Err(setback) => match self.couriers_ahead(block.span).first() {
-                Some(&courier) => self.borrow_block(courier, block).await,
+                Some(&courier) => {
+                    let call = BorrowBlock { block, pages: block.span.pages() };
+                    self.get_block(courier, block, &call).await
+                }
                 None => Err(setback),
             },
             read => read,
@@ -89,13 +92,21 @@ impl Maintenance {
         Ok(reply(copy.ok_or(BlockServiceError::Missing).and_then(|copy| copy.slice(pages))))
     }
 
-    /// A span from a courier that comes before this node, if one is bringing it. Readers leave a courier that seems to
+    /// A span from a courier that comes before this node, if one can bring it. Readers leave a courier that seems to
     /// stand still, as one does that many of them wait for, and the span would then cross twice.
-    pub async fn borrow_span(&self, id: SpanId) -> Option<CodedSpan> {
-        let map = self.client.map();
-        let step = STALL_STEP * (LEAST_STALL_STEPS + id.len / BYTES_FOR_A_STALL_STEP);
+    pub async fn borrow_span(&self, id: SpanId, origin: RegionId) -> Option<CodedSpan> {
+        let (map, step) = (self.client.map(), stall_step_for(id));
         for courier in self.couriers_ahead(id).into_iter().filter(|_| id.len > SHORT_SPAN_BYTES) {
-            let borrow = |index| self.borrow_block(courier, id.block(index));
+            // The readers who came here may not have got through to it, and others will.
+            let borrow = |index| async move {
+                let (block, pages) = (id.block(index), id.pages());
+                self.get_block(
+                    courier,
+                    block,
+                    &FetchBlock { origin, block, pages, unless_crowded: false },
+                )
+                .await
+            };
             let blocks = tokio::select! {
                 biased;
                 blocks = try_join_all((0..id.geometry.data()).map(borrow)) => blocks,
@@ -118,10 +129,14 @@ impl Maintenance {
         ahead.filter(|&node| self.mirror.can_work(node)).take(COURIERS_ASKED).collect()
     }
 
-    async fn borrow_block(&self, from: NodeId, block: BlockId) -> Result<Block, TaskError> {
-        let (map, call) = (self.client.map(), BorrowBlock { block, pages: block.span.pages() });
+    /// Makes a `call` for all pages of `block`, and again while that is on its way.
+    async fn get_block<C>(&self, from: NodeId, block: BlockId, call: &C) -> Result<Block, TaskError>
+    where
+        C: Call<Reply = Result<Bytes, BlockServiceError>>,
+    {
+        let map = self.client.map();
         loop {
-            let ask = while_busy(|| self.urgent.call_node(&map, from, &call, Bytes::new()));
+            let ask = while_busy(|| self.urgent.call_node(&map, from, call, Bytes::new()));
             match self.while_heard(from, ask).await {
                 Err(TaskError::Disk(BlockServiceError::Pending)) => {}
                 answer => {
@@ -130,6 +145,11 @@ impl Maintenance {
             }
         }
     }
+}
+
+/// The step by which a node is judged to stand still, if the span then has to cross the link again.
+pub fn stall_step_for(id: SpanId) -> Duration {
+    STALL_STEP * (LEAST_STALL_STEPS + id.len / BYTES_FOR_A_STALL_STEP)
 }
 
 /// The reply to a call that reads pages, and its payload.

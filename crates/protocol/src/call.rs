@@ -281,7 +281,7 @@ methods! {
     // Storage nodes: 80 and up.
     80 WriteBlock: Writer | Storage,
     81 ReadBlock: Reader | Storage,
-    82 FetchBlock: Reader,
+    82 FetchBlock: Reader | Storage,
     83 ReportDamage: Reader | Storage,
     84 ReplaceBlock: Meta | Storage,
     85 EnforceEpoch: Meta | Storage,

@@ -132,14 +132,12 @@ fn a_span_crosses_once_though_its_readers_leave_a_courier_that_stands_still() {
 #[test]
 fn and_though_all_of_its_disks_stand_still() {
     run(0..1, unscrubbed(6), async |shelf| {
-        let route = Route::one_way(
-            Side::of(shelf.nodes(EAST).iter().map(|it| &it.machine)),
-            Side::Region(WEST),
-        );
+        let nodes = shelf.nodes(EAST);
         herd(shelf, async || {
-            let stall = shelf.world.afflict(route, Trouble::Starvation(Duration::from_secs(5)));
-            pass_s(1).await;
-            shelf.world.mend(stall);
+            nodes.iter().for_each(|it| it.machine.set_disk_latency(5000..=5000));
+            pass_s(3).await;
+            let usual = &shelf.cluster.shape.disk_latency_ms;
+            nodes.iter().for_each(|it| it.machine.set_disk_latency(usual.clone()));
         })
         .await
     });
