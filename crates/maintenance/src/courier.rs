@@ -372,7 +372,8 @@ impl Maintenance {
             }
         }
         if sources.first() != Some(&self.region)
-            && let Some(span) = Box::pin(self.borrow_span(id, origin)).await
+            && let Some(span) =
+                Box::pin(self.borrow_span(id, origin, || trip.receiver_count())).await
         {
             return Ok(span);
         }

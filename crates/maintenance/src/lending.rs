@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{pending, try_join_all};
 use parking_lot::Mutex;
 use tidewater_blocks::{Block, CodedSpan, Pages};
 use tidewater_client::contents::STALL_STEP;
@@ -31,6 +31,9 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// That is 0.4 s for a short span, and 1.1 s for a full one. A guess.
 const LEAST_STALL_STEPS: u32 = 2;
 const BYTES_FOR_A_STALL_STEP: u32 = 10 << 20;
+
+/// More readers than this are a herd. A guess.
+const READERS_OF_A_HERD: usize = 4;
 
 /// How many of the couriers that come before it a node asks for a span.
 const COURIERS_ASKED: usize = 2;
@@ -94,7 +97,12 @@ impl Maintenance {
 
     /// A span from a courier that comes before this node, if one can bring it. Readers leave a courier that seems to
     /// stand still, as one does that many of them wait for, and the span would then cross twice.
-    pub async fn borrow_span(&self, id: SpanId, origin: RegionId) -> Option<CodedSpan> {
+    pub async fn borrow_span(
+        &self,
+        id: SpanId,
+        origin: RegionId,
+        waiting_calls: impl Fn() -> usize,
+    ) -> Option<CodedSpan> {
         let (map, step) = (self.client.map(), stall_step_for(id));
         for courier in self.couriers_ahead(id).into_iter().filter(|_| id.len > SHORT_SPAN_BYTES) {
             // The readers who came here may not have got through to it, and others will.
@@ -107,10 +115,17 @@ impl Maintenance {
                 )
                 .await
             };
+            // A herd's handshakes keep that courier from answering, so then only a lost connection counts.
+            let stalled = async {
+                self.urgent.until_stalled(&map, courier, step).await;
+                if waiting_calls() > READERS_OF_A_HERD * id.geometry.data() {
+                    pending().await
+                }
+            };
             let blocks = tokio::select! {
                 biased;
                 blocks = try_join_all((0..id.geometry.data()).map(borrow)) => blocks,
-                () = self.urgent.until_stalled(&map, courier, step) => continue,
+                () = stalled => continue,
             };
             let Ok(blocks) = blocks else { continue };
             let data = Vec::from_iter(blocks.iter().map(|block| block.data().clone()));
