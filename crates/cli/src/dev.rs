@@ -130,9 +130,9 @@ struct ShapeArgs {
     /// Round trips in ms: east to west, east to north, west to north. The last stands for the rest
     #[arg(long, value_name = "MS,MS,MS", default_value = "60,100,150", value_parser = round_trips)]
     rtt: [Duration; 3],
-    /// What one region can send to another in a second, such as 50MB [default: no limit]
-    #[arg(long, value_name = "SIZE")]
-    link_rate: Option<ByteSize>,
+    /// Cap what one region sends to another, in Mbit/s [default: no cap]
+    #[arg(long, value_name = "N")]
+    link_mbit: Option<std::num::NonZeroU32>,
     /// How long removed and replaced files are kept [default: 24h]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     retention: Option<Duration>,
@@ -168,7 +168,7 @@ impl From<ShapeArgs> for Shape {
             disk_size: args.disk_size,
             shards: args.shards,
             round_trips: args.rtt,
-            link_rate: args.link_rate,
+            link_rate: args.link_mbit.map(|mbit| ByteSize(u64::from(mbit.get()) * 125_000)),
             retention: args.retention,
             care: StoragePolicy {
                 repair_grace,
