@@ -5,7 +5,15 @@
 A call of the main job cost the load generator 30 to 37 µs, and a bare client with a socket of its own costs about 5. So 16 cores of load could not offer 500,000 calls a second with time to spare, whatever the servers did.
 The aim was 12 µs, in the library that users call. **It is missed.** [The earlier entry](client-fast-path.md) had left two things to try: smaller futures, and a first attempt that does not go through the nested state of `Walk` and `Retry`.
 
-BOX
+On a quiet machine of 32 AMD EPYC cores, with 40,000 clients, thin LTO, `--scale 0.1`, and 8 s after 4 of warm-up, in turn:
+
+| The load, µs a call | `f1cd14a7` | `3c5b6eac` |
+|---|---|---|
+| 160,000 a second, which held in every run | 39.5, 38.4, 39.8 | 35.6, 35.8, 32.7 |
+| 500,000 offered, one run | | 45.9 for each of the 352,000 that were served |
+
+**So the gain is a tenth, and 16 cores are not shown to offer 500,000.** In that run 940 calls outlasted their timeout of 3 s, no answer was wrong, and neither the servers nor the load had idle time. It was not profiled, and we do not know which fell behind first.
+Three things count against the load there. So short a run has tens of thousands of first handshakes with storage nodes. A reply that is late or says "crowded" pays for the short way and then for the long one. And two processes share each core.
 
 The other figures here are from 8 cores of a 32-core Xeon virtual machine whose other cores were compiling, with no LTO: `scripts/bench-crowd --scale 0.03`, 3,000 clients at 40,000 a second, the load on two cores, 8 s, one run each.
 **One binary took 27.6 µs and, two minutes later, 20.0.** So only runs that followed each other are compared, and a difference of a tenth may be noise.

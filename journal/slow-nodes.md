@@ -27,6 +27,7 @@ The aim: with any one node killed, paused or slowed, no call fails and no read w
 - **A write by datagram** cannot be told from a slow one by its age. From 60 ms on, a probe stands in for it. It leaves only if that is late and the standby's is not.
 
 Both copies of a read carry the time that the client has seen, and only one answer is taken, so P7 needs nothing new. `simulated/slow_nodes.rs` hedges a read to a learner that is cut off from the primary, after a write.
+With learners made to read at their own time, it fails with "back in time".
 
 **What the old tests showed of the first version** (`401acc13`):
 
@@ -62,7 +63,7 @@ The newer build also has the session's other changes to reads and writes. The he
 
 \* The generator itself sent its slowest 1% of calls 31 to 47 ms late in these runs.
 
-BOX
+**No fault was run with 40,000 clients**, or at 70% of the peak. With that many on a quiet machine, no group changed its leader in three runs at 160,000 a second, nor in one at 500,000 that left no core idle. That is 8 s each.
 
 ## What stands in the way
 

@@ -13,7 +13,7 @@ pub struct Top {
     /// How many of each to show
     #[arg(short = 'n', long, default_value_t = 10, value_parser = clap::value_parser!(u8).range(1..))]
     rows: u8,
-    /// Print {"users": [{"uid", "ops_per_s", "writes_per_s", "read_mb_per_s", "written_mb_per_s"}], "clients": [{"address", ...}], "directories": [{"path", ...}]}
+    /// Print {"users": [{"uid", "ops_per_s", "writes_per_s", "read_bytes_per_s", "write_bytes_per_s"}], "clients": [{"address", ...}], "directories": [{"path", ...}]}
     #[arg(long)]
     json: bool,
 }
@@ -24,9 +24,10 @@ impl Top {
         if self.json {
             return output::json(&top);
         }
-        let Rate { ops_per_s, writes_per_s, read_mb_per_s, written_mb_per_s } = top.all;
+        let Rate { ops_per_s, writes_per_s, read_bytes_per_s, write_bytes_per_s } = top.all;
+        let (read_mb, written_mb) = (read_bytes_per_s / 1e6, write_bytes_per_s / 1e6);
         output::lines([format!(
-            "{ops_per_s:.0} calls a second, of which {writes_per_s:.0} write; {read_mb_per_s:.1} MB/s read and {written_mb_per_s:.1} written"
+            "{ops_per_s:.0} calls a second, of which {writes_per_s:.0} write; {read_mb:.1} MB/s read and {written_mb:.1} written"
         )])?;
         if !top.silent_nodes.is_empty() {
             output::lines([format!("No answer from {}", output::some_of(&top.silent_nodes))])?;
@@ -35,8 +36,12 @@ impl Top {
             let cells = |(name, rate): (String, Rate)| {
                 let share =
                     format!("{:.0}%", 100.0 * rate.ops_per_s / ops_per_s.max(f64::MIN_POSITIVE));
-                let rates =
-                    [rate.ops_per_s, rate.writes_per_s, rate.read_mb_per_s, rate.written_mb_per_s];
+                let rates = [
+                    rate.ops_per_s,
+                    rate.writes_per_s,
+                    rate.read_bytes_per_s / 1e6,
+                    rate.write_bytes_per_s / 1e6,
+                ];
                 let [calls, writes, read, written] = rates.map(|it| format!("{it:.1}"));
                 [calls, writes, share, read, written, name]
             };

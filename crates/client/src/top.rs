@@ -37,10 +37,10 @@ pub struct Rate {
     pub ops_per_s: f64,
     /// The writes among them.
     pub writes_per_s: f64,
-    /// Megabytes from storage nodes. They have no directory, and a user only if the credential names one.
-    pub read_mb_per_s: f64,
+    /// Bytes from storage nodes. They have no directory, and a user only if the credential names one.
+    pub read_bytes_per_s: f64,
     /// The same to them.
-    pub written_mb_per_s: f64,
+    pub write_bytes_per_s: f64,
 }
 
 /// A row of [`Top::users`].
@@ -80,14 +80,15 @@ impl Rate {
         let seconds = window.as_secs_f64().max(1.0);
         self.ops_per_s += counts.calls as f64 / seconds;
         self.writes_per_s += counts.writes as f64 / seconds;
-        self.read_mb_per_s += counts.read_bytes as f64 / 1e6 / seconds;
-        self.written_mb_per_s += counts.written_bytes as f64 / 1e6 / seconds;
+        self.read_bytes_per_s += counts.read_bytes as f64 / seconds;
+        self.write_bytes_per_s += counts.written_bytes as f64 / seconds;
     }
 
     /// As [`CallCounts::weight`].
     fn weight(&self) -> f64 {
         self.ops_per_s * CallCounts::BYTES_PER_CALL as f64
-            + (self.read_mb_per_s + self.written_mb_per_s) * 1e6
+            + self.read_bytes_per_s
+            + self.write_bytes_per_s
     }
 }
 

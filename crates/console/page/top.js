@@ -3,8 +3,8 @@
 import { el, heading, table } from "./draw.js";
 
 export function top({ ops_per_s: all, users, clients, directories, silent_nodes: silent }) {
-  const numbers = ({ ops_per_s: calls, writes_per_s: writes, read_mb_per_s: read, written_mb_per_s: written }) =>
-    [calls.toFixed(1), writes.toFixed(1), `${all ? Math.round((100 * calls) / all) : 0}%`, read.toFixed(1), written.toFixed(1)].map((it) => el("td.number", it));
+  const numbers = ({ ops_per_s: calls, writes_per_s: writes, read_bytes_per_s: read, write_bytes_per_s: written }) =>
+    [calls.toFixed(1), writes.toFixed(1), `${all ? Math.round((100 * calls) / all) : 0}%`, (read / 1e6).toFixed(1), (written / 1e6).toFixed(1)].map((it) => el("td.number", it));
   const card = (id, title, kind, rows, name) =>
     el(
       "section.card",

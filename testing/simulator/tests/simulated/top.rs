@@ -78,7 +78,7 @@ fn a_user_who_reads_much_in_few_calls_comes_before_one_who_makes_more_calls() {
         assert_eq!(Vec::from_iter(top.users.iter().map(|it| it.uid)), [1001, 1002]);
         for rate in [top.all, top.users[0].rate, top.clients[0].rate] {
             assert!(
-                (1.8..2.4).contains(&rate.read_mb_per_s) && rate.written_mb_per_s == 0.0,
+                (1.8e6..2.4e6).contains(&rate.read_bytes_per_s) && rate.write_bytes_per_s == 0.0,
                 "{top:?}"
             );
         }
