@@ -45,8 +45,10 @@ The first design, in commit dc90bfaa, had 65,536 counters that applying raised, 
 
 | 10,000 idle watchers, each of its own directory | Counters and a task | Woken by the write |
 |---|---|---|
-| Servers' cores, above those with no watcher | 0.43 | MEASURE_CORES |
-| From a save's answer until its watcher has the batch: median; slowest 1% | 6.9 ms; 17.4 | MEASURE_WAIT |
+| Servers' cores, above those with no watcher | 0.43 | 0.29 |
+| From a save's answer until its watcher has the batch: median; slowest 1% | 6.9 ms; 17.4 | 0.4 ms; 2.8 |
+
+**The aim of a tenth of a core is missed in that build**, and a release build was not measured. By reading, what is left is the renewals: each minute a watcher makes two new polls and one look, which is 500 calls a second in all.
 
 ## `find`
 
