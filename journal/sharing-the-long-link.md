@@ -43,15 +43,19 @@ The last asks a question that a node's own queue cannot answer wrongly: a queue 
 
 **The least window was too large at first.** With 1 MiB for a region, the simulator's link of 8 MB/s was overfilled, and a write from afar took 426 ms in place of 90. It is now 256 KiB.
 
+**So was the least piece.** On that link 64 KiB are 8 ms, which the rule took for noise to be borne, and the model's queue reached 57 ms against its test's 50. After a cut a piece may now be 32 KiB, which gave 31 ms. Its checksums are then 6% of the bytes.
+The table above and the runs on real processes are from before that.
+
 | The model, with the rule as it is | Used | Slowest 1% of the queue, ms |
 |---|---|---|
-| 12.5 MB/s, 150 ms, 4 nodes | 97% | 45 |
-| 50 MB/s, 10 ms, 8 nodes | 100% | 22 |
+| 8 MB/s, 60 ms, 6 nodes | 98% | 31 |
+| 12.5 MB/s, 150 ms, 4 nodes | 97% | 46 |
+| 50 MB/s, 10 ms, 8 nodes | 100% | 21 |
 | 125 MB/s, 300 ms, 100 nodes | 99% | 35 |
 | 1,250 MB/s, 60 ms, 14 nodes | 98% | 14 |
 | 13,000 MB/s, 150 ms, 1,100 nodes | 98% | 20 |
 
-When one of eight nodes asks for readers, those get 74% of the link.
+When one of eight nodes asks for readers, those get 77% of the link.
 
 ## Measured
 

@@ -53,6 +53,7 @@ const MAX_WINDOW_BYTES: f64 = (256 << 20) as f64;
 
 /// A piece is sent at once, so it is a queue by itself. But each carries 2 KB of checksums, and costs a call.
 const MIN_PIECE_BYTES: usize = 64 << 10;
+const MIN_PIECE_BYTES_AFTER_A_CUT: usize = 32 << 10;
 const MAX_PIECE_BYTES: usize = 1 << 20;
 const PIECES_IN_A_WINDOW: usize = 4;
 
@@ -145,8 +146,9 @@ impl Congestion {
 
     /// How much to ask for at a time. It is a power of two.
     pub fn piece_bytes(&self, class: Class) -> usize {
-        let part = self.windows[class as usize].bytes as usize / PIECES_IN_A_WINDOW;
-        1 << part.clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES).ilog2()
+        let Window { bytes, cut, .. } = self.windows[class as usize];
+        let least = if cut.is_some() { MIN_PIECE_BYTES_AFTER_A_CUT } else { MIN_PIECE_BYTES };
+        1 << (bytes as usize / PIECES_IN_A_WINDOW).clamp(least, MAX_PIECE_BYTES).ilog2()
     }
 
     /// Whether the backlog has lately had to slow down.
