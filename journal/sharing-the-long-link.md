@@ -55,7 +55,8 @@ The table above and the runs on real processes are from before that.
 | 1,250 MB/s, 60 ms, 14 nodes | 98% | 14 |
 | 13,000 MB/s, 150 ms, 1,100 nodes | 98% | 20 |
 
-When one of eight nodes asks for readers, those get 77% of the link.
+When one of eight nodes asks for readers, those get 79% of the link. Their window grows three times as fast as the backlog's. At the same pace, 8 MiB took a reader 2.3 to 3.3 s on the model's link of 8 MB/s, and 3.4 s in the simulator. Now the model has 2.1 to 2.5.
+The price is a longer queue while they read: 94 ms in place of 51, at 50 MB/s. On that slow link readers who go on for long get only half of it, and the queue reaches 400 ms, with either pace. The backlog's least rate is a third of such a link.
 
 ## Measured
 

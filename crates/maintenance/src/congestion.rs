@@ -70,6 +70,12 @@ pub enum Class {
 }
 
 impl Class {
+    /// Readers bear three times the delay, and so may overshoot by as much more. Otherwise the cut that they suffer with
+    /// the backlog, before that has given way, would hold them back for seconds.
+    fn least_growth(self) -> f64 {
+        if self == Class::Awaited { 3.0 * LEAST_GROWTH } else { LEAST_GROWTH }
+    }
+
     /// The delay above which it slows down. A write from afar may wait 50 ms beyond its round trip, and needs half of that.
     fn bearable_delay(self) -> Duration {
         Duration::from_millis(if self == Class::Awaited { 25 } else { 8 })
@@ -268,7 +274,8 @@ impl Window {
         } else if self.limited.is_some_and(|limited| now - limited <= round) {
             let quiet_rounds =
                 self.cut.map_or(f64::INFINITY, |cut| (now - cut).div_duration_f64(round));
-            let growth = (LEAST_GROWTH * (quiet_rounds / ROUNDS_TO_DOUBLE).exp2()).min(MOST_GROWTH);
+            let growth = (self.class.least_growth() * (quiet_rounds / ROUNDS_TO_DOUBLE).exp2())
+                .min(MOST_GROWTH);
             let in_a_round = growth * self.bytes + EVENING_BYTES.min(LEAST_GROWTH * self.bytes);
             self.bytes =
                 (self.bytes + in_a_round * elapsed.div_duration_f64(round)).min(MAX_WINDOW_BYTES);
