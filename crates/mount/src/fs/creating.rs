@@ -44,16 +44,18 @@ impl FileSystem {
         }
     }
 
-    /// Has the primary check the caller's path to `dir`, after which the region shows what that has there. The lease outlasts
-    /// this by long enough for the create to find it. If not, that takes another.
+    /// Has the primary check the caller's path to `dir`, after which the region shows what that has there. The lease is nearly
+    /// always still there when the create comes. If not, that takes another.
     async fn check_and_occupy(&self, caller: &Caller, dir: DirId) -> bool {
         let (table, hops) = (&self.draft_table, self.walks.so_far(caller.thread).hops);
         if hops.is_empty() {
             return false;
         }
+        // A lease that is there already must not be given up while the check is under way.
+        let occupancy = table.occupy(caller.client(), dir);
         let occupy = async {
-            if let Some(occupancy) = table.occupy(caller.client(), dir) {
-                _ = table.until_occupied(dir, &occupancy).await;
+            if let Some(occupancy) = &occupancy {
+                _ = table.until_occupied(dir, occupancy).await;
             }
         };
         let on_path = caller.client().with(Default::default()).after_hops(&hops);

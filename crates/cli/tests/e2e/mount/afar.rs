@@ -67,7 +67,10 @@ fn creates_in_one_directory_wait_side_by_side() {
     run(
         &far_machine(""),
         r#"
-        check_trips({"together(*[lambda n=n: write(f'{d}/e/{n}', b'x') for n in range(6)])": 2}, TRIP)
+        check_trips({
+            "together(*[lambda n=n: write(f'{d}/e/{n}', b'x') for n in range(6)])": 2,
+            "[write(f'{d}/e/{n}', b'x') for n in range(2)]": 4,
+        }, TRIP)
         "#,
     );
 }
