@@ -53,6 +53,7 @@ const MAX_WINDOW_BYTES: f64 = (256 << 20) as f64;
 
 /// A piece is sent at once, so it is a queue by itself. But each carries 2 KB of checksums, and costs a call.
 const MIN_PIECE_BYTES: usize = 64 << 10;
+const MIN_PIECE_BYTES_AFTER_A_CUT: usize = 32 << 10;
 const MAX_PIECE_BYTES: usize = 1 << 20;
 const PIECES_IN_A_WINDOW: usize = 4;
 
@@ -69,6 +70,12 @@ pub enum Class {
 }
 
 impl Class {
+    /// Readers bear three times the delay, and so may overshoot by as much more. Otherwise the cut that they suffer with
+    /// the backlog, before that has given way, would hold them back for seconds.
+    fn least_growth(self) -> f64 {
+        if self == Class::Awaited { 3.0 * LEAST_GROWTH } else { LEAST_GROWTH }
+    }
+
     /// The delay above which it slows down. A write from afar may wait 50 ms beyond its round trip, and needs half of that.
     fn bearable_delay(self) -> Duration {
         Duration::from_millis(if self == Class::Awaited { 25 } else { 8 })
@@ -145,8 +152,9 @@ impl Congestion {
 
     /// How much to ask for at a time. It is a power of two.
     pub fn piece_bytes(&self, class: Class) -> usize {
-        let part = self.windows[class as usize].bytes as usize / PIECES_IN_A_WINDOW;
-        1 << part.clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES).ilog2()
+        let Window { bytes, cut, .. } = self.windows[class as usize];
+        let least = if cut.is_some() { MIN_PIECE_BYTES_AFTER_A_CUT } else { MIN_PIECE_BYTES };
+        1 << (bytes as usize / PIECES_IN_A_WINDOW).clamp(least, MAX_PIECE_BYTES).ilog2()
     }
 
     /// Whether the backlog has lately had to slow down.
@@ -266,7 +274,8 @@ impl Window {
         } else if self.limited.is_some_and(|limited| now - limited <= round) {
             let quiet_rounds =
                 self.cut.map_or(f64::INFINITY, |cut| (now - cut).div_duration_f64(round));
-            let growth = (LEAST_GROWTH * (quiet_rounds / ROUNDS_TO_DOUBLE).exp2()).min(MOST_GROWTH);
+            let growth = (self.class.least_growth() * (quiet_rounds / ROUNDS_TO_DOUBLE).exp2())
+                .min(MOST_GROWTH);
             let in_a_round = growth * self.bytes + EVENING_BYTES.min(LEAST_GROWTH * self.bytes);
             self.bytes =
                 (self.bytes + in_a_round * elapsed.div_duration_f64(round)).min(MAX_WINDOW_BYTES);
