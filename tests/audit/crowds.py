@@ -27,6 +27,7 @@ def write_in_crowds(world: Any, name: int | str) -> None:
             done = subprocess.run(words, env=world.everywhere(), stdout=subprocess.PIPE, stderr=log)
         report = json.loads(done.stdout or "{}")
         world.record.add("bench", calls=sum(op["count"] for op in report.get("ops", {}).values()), crowd=region)
+        world.record.duty("P6c", "crowd-crashed", done.returncode in (0, 1, 69, 74, 75), f"exit {done.returncode}")
         said = f"/crowd-{number} in {region}: {report.get('wrong_examples')}"
         world.record.duty("X11", "crowd-found-wrong-answers", not report.get("wrong_answers"), said)
 
