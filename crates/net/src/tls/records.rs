@@ -30,6 +30,9 @@ const DATA: u8 = 23;
 const KEY_UPDATE: [u8; 5] = [24, 0, 0, 1, 0];
 const KEY_UPDATE_REQUEST: [u8; 5] = [24, 0, 0, 1, 1];
 
+/// The type of the handshake message that offers to resume a session.
+const SESSION_TICKET: u8 = 4;
+
 /// How many records one key seals. RFC 8446, section 5.5, allows AES-GCM 2^24.5, and rustls stops here too.
 const RECORDS_PER_KEY: u64 = 1 << 24;
 
@@ -86,6 +89,18 @@ pub struct Records<S> {
 /// A failure of TLS, as a stream reports it.
 pub fn invalid(error: rustls::Error) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, error)
+}
+
+/// Our servers send none, but other stacks do unasked, such as that of a proxy which ends TLS. No session is ever resumed.
+fn are_session_tickets(mut text: &[u8]) -> bool {
+    while let Some((&[SESSION_TICKET, high, middle, low], rest)) = text.split_first_chunk() {
+        match rest.get(u32::from_be_bytes([0, high, middle, low]) as usize..) {
+            Some([]) => return true,
+            Some(next) => text = next,
+            None => break,
+        }
+    }
+    false
 }
 
 impl Key {
@@ -198,6 +213,7 @@ impl<S> Records<S> {
                     self.update_at = 0;
                 }
             }
+            (HANDSHAKE, text) if are_session_tickets(text) => {}
             (ALERT, &[_, alert]) => return Err(rustls::Error::AlertReceived(alert.into())),
             _ => {
                 return Err(rustls::InvalidMessage::UnexpectedMessage("after the handshake").into());
@@ -400,6 +416,23 @@ mod tests {
             }
             theirs.shutdown().await.unwrap();
             assert_eq!(ours.read(&mut [0]).await.unwrap(), 0);
+        }
+    }
+
+    #[tokio::test]
+    async fn session_tickets_are_passed_over_and_no_other_message_is() {
+        let ticket = &[SESSION_TICKET, 0, 0, 2, 7, 7][..];
+        let good = [ticket.to_vec(), ticket.repeat(2)];
+        let bad = [Vec::new(), ticket[..5].to_vec(), [ticket, &[13, 0, 0, 0]].concat()];
+        for message in good.iter().chain(&bad) {
+            let ((mut ours, _theirs), mut wire) = (pair(true, 1 << 20).await, Vec::new());
+            let Key { aead, iv, sequence } = &ours.opening;
+            let iv = Iv::copy(iv.as_ref());
+            let mut key = Key { aead: aead.clone(), iv, sequence: *sequence };
+            key.seal(HANDSHAKE, &mut wire, |it| it.extend(message));
+            key.seal(DATA, &mut wire, |it| it.push(9));
+            ours.received.bytes.extend(wire);
+            assert_eq!(ours.read_u8().await.ok(), good.contains(message).then_some(9));
         }
     }
 
