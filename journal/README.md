@@ -21,6 +21,30 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [audit-of-the-refusals](audit-of-the-refusals.md): how each refusal is checked for its truth, and a second reading of the changed tests
 - [bound-attributes](bound-attributes.md): attributes that belong to one version's bytes, with nothing of S3 in a shard
 
+## The main job at the user's size
+
+- [where-the-time-goes](where-the-time-goes.md): 2,000,000 calls a second on separate machines, beside the limit
+- [guided-build](guided-build.md): a profile-guided build
+- [held-batches](held-batches.md): the mark's poll by datagram, and reads that wait as bytes
+- [flat-index](flat-index.md): busy directories with every answer encoded already
+- [a-light-client](a-light-client.md): a cached route, and why a call still costs more than 12 µs
+- [write-port](write-port.md): writes by datagram, and why they saved less than we guessed
+- [applying-again](applying-again.md): what a replica does for a write
+- [small-publishes](small-publishes.md): what one costs the storage nodes
+- [waiting-for-the-disk](waiting-for-the-disk.md): rehearsing commands, and learners that apply before their sync
+- [syncs-in-series](syncs-in-series.md): a ceiling for the clock, so that a seal needs no sync
+- [growth-with-time](growth-with-time.md): floors for fences and directories' ids, and placing shards
+- [sweeps-and-audits](sweeps-and-audits.md): background work that does not start over
+- [slow-nodes](slow-nodes.md): hedged reads, deposing a voter that stutters, and probation
+- [bytes-in-top](bytes-in-top.md): where bytes are counted, and for whom
+- [the-byte-path](the-byte-path.md): one pass over tiles
+- [tls-records](tls-records.md): sealing and opening in place
+- [sharing-the-long-link](sharing-the-long-link.md): couriers that back off when the delay rises
+- [herds](herds.md): many readers of a file that their region lacks
+- [mount-default-speed](mount-default-speed.md): three costs of the default mount
+- [mount-kernel-cache](mount-kernel-cache.md): the kernel keeps names that exist
+- [watching-and-finding](watching-and-finding.md): a cursor that outlives promotions, and an index that only large directories pay for
+
 ## Metadata
 
 - [multi-raft-host](multi-raft-host.md): heartbeats, elections, reads and snapshots for 258 groups in one process
