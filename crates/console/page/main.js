@@ -19,6 +19,9 @@ let latest = 0;
 /** Where to scroll to, once the page that was navigated to has come. */
 let awaitedPlace = null;
 
+/** The address changes a moment before `navigate` hears of it, and a scroll can end in between. */
+let knownHash = null;
+
 /** The address is `#view?query`, and the server is asked for `api/view?query`. */
 async function show() {
   const turn = ++latest;
@@ -69,13 +72,14 @@ function navigate() {
     sessionStorage.token = location.hash.slice("#token=".length);
     history.replaceState(null, "", location.pathname);
   }
+  knownHash = location.hash;
   awaitedPlace = history.state?.place ?? 0;
   show();
 }
 
 /** The browser would scroll back before the page has come, so each entry of the history keeps its own place. */
 function keepPlace() {
-  if (awaitedPlace == null) history.replaceState({ place: scrollY }, "");
+  if (awaitedPlace == null && location.hash === knownHash) history.replaceState({ place: scrollY }, "");
 }
 
 byId("sign-in").addEventListener("submit", (event) => {
