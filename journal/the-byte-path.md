@@ -22,18 +22,21 @@ The study's prototype timed the passes alone, over blocks of 4 MiB: 1.02 to 0.53
 
 ## Measured
 
-`bench op write` and `read` move files of 2 MB at 10+4, on 16 storage nodes and tmpfs. On 8 cores of a Xeon whose other cores were compiling, without LTO, one run each:
+`bench op write` and `read` move files of 2 MB at 10+4, on 16 storage nodes and tmpfs. These are runs of 3 s in turn, on 8 cores of a Xeon whose other cores were busy, of builds without LTO.
+"Before" is f1cd14a7, which is later than ec2acdd3. The first pair had a profiler attached, and the last read ran out of time.
 
-| CPU-seconds a GB: client + storage nodes | Before | After | |
+| CPU-seconds a GB, of client and storage nodes | Before | After | In each pair |
 |---|---|---|---|
-| write | 2.08 + 3.14 | 1.75 + 2.62 | 0.84 |
-| read | 1.12 + 0.81 | 0.95 + 0.76 | 0.88 |
+| write | 5.21, 5.28, 5.50, 5.48 | 4.37, 4.62, 4.37, 4.57 | 0.84, 0.88, 0.79, 0.83 |
+| read | 1.94, 1.96, 2.15, 2.02 | 1.70, 1.86, 1.75 | 0.88, 0.95, 0.81 |
+
+The fused passes and the records were not timed apart. No release build was compared, and nor were `put`, `get`, Python, S3 and the mount.
 
 **Both aims are missed.**
 
 ## What stands in the way
 
-Shares of `perf` samples in that later run:
+Shares of `perf` samples in the first run after:
 
 | % | Writer | Its nodes | Reader | Its nodes |
 |---|---|---|---|---|
