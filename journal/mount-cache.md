@@ -121,4 +121,4 @@ The ranges overlap. By this method `ls -l` went from 1.9 times tmpfs to 1.6, and
 
 ## Undone in part
 
-The kernel no longer keeps anything: see [1930](bugs/1930-the-kernel-resolved-writes-by-kept-names.md).
+The kernel no longer keeps anything: see [1930](bugs/1930-the-kernel-resolved-writes-by-kept-names.md). Later this cache was deleted for [one in the kernel, under a weaker contract](mount-kernel-cache.md).

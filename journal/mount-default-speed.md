@@ -15,3 +15,36 @@ a caller's memory can stall, so the read went to a pool of threads and came back
 
 **Returning from an open once its list is in the sockets.** That was proposed while one node held the list. Since [3440](bugs/3440-a-stopped-reader-whose-node-is-dead-loses-its-file.md) a majority must, and a socket to a node that has just died takes the bytes as well as any.
 The list would then rest on one node with no word to the client. So an open of a file whose pages the kernel has still waits for one trip within the region.
+
+## Figures
+
+Cluster, mount and load shared 8 cores of a virtual machine whose other 24 were overloaded, with data on tmpfs. Builds are optimised, without LTO. The old one is f1cd14a7. Whole series moved by two times within an hour, so compare only within a row.
+The first two changes were measured only together.
+
+| `scripts/compare-mounts --threads 16`, an ordinary user, three runs in turn | Before, calls a second | After | Ratio | The mount's µs for a call |
+|---|---|---|---|---|
+| main, `--scale 0.2` | 2,074 (1,954-2,885) | 3,252 (2,234-3,284) | 1.57 | 1,246 to 952 |
+| main, `--scale 0.4`, an hour later | 3,227 (2,590-4,396) | 4,598 (3,223-4,670) | 1.42 | 769 to 691 |
+| loader | 6,185 (5,352-6,236) | 7,066 (6,834-7,131) | 1.14 | 517 to 431 |
+| import | 4,230 (3,777-4,484) | 4,910 (4,748-5,373) | 1.16 | 347 to 274 |
+
+**The main job's ranges overlap in both series**, and its CPU fell by only 10 and 24%. So the goal of 1.25 times is met by the medians, and is not shown. The prototype had 1.19.
+
+| `fstat` of a file that is open to read, median µs of three runs in turn | Before | After |
+|---|---|---|
+| The machine mostly idle | 130, 440, 351 | 33, 162, 23 |
+| Its other cores at a load of 100 | 26, 36, 28 | 17, 13, 15 |
+
+A wake-up is far dearer on an idle virtual machine, which is why the old cost varies tenfold.
+
+## Why four streams write no faster than one
+
+On 8 cores the cores are the limit. `scripts/time-mount --only streams`, three runs:
+
+| | MiB/s | Cores: mount + servers |
+|---|---|---|
+| one stream | 1,033; 1,118; 1,033 | 3.4 + 2.8; 3.3 + 2.7; 3.0 + 2.5 |
+| four | 1,224; 1,353; 1,105 | 4.2 + 3.4; 3.8 + 3.0; 3.3 + 2.7 |
+
+One stream is already a pipeline of coding, encryption and sending that keeps 5.5 to 6.2 cores busy, at about 5.7 ms a MiB, and the writers need some too. So 8 cores carry 1,400 MiB/s at most, and twice one stream would need 12.
+A short profile of the mount showed TLS, copies and fresh pages at the top, and no lock. **The goal of twice one stream is missed here, and was not tried on more cores.** There the next suspects are the mount's 8 runtime threads and its 256 MiB for bytes on their way.
