@@ -1,7 +1,7 @@
 # Small reads by datagram
 
 This entry has the format, the tickets and the client's repeats. [client-fast-path.md](client-fast-path.md) has what a call costs the client. An earlier attempt is in
-[shelved/datagrams.md](shelved/datagrams.md), with the reasons against QUIC, IP fragments and writes by datagram, which still hold.
+[shelved/datagrams.md](shelved/datagrams.md), with the reasons against QUIC and IP fragments, which still hold. Writes now [go this way once](write-port.md).
 
 ## The problem
 
