@@ -47,14 +47,10 @@ const CROWDED_FOR: Duration = Duration::from_secs(3);
 const PROBES: usize = 4;
 const PROBE_GAP: Duration = Duration::from_millis(25);
 
-/// Counts answers. Threads may lose each other's counts.
+/// Counts answers. Threads may lose each other's counts. It begins with nothing saved: a crowd of quiet clients would each spend
+/// that on a network that is full, which no node can tell them of.
+#[derive(Default)]
 pub(crate) struct HedgeBudget(AtomicU8);
-
-impl Default for HedgeBudget {
-    fn default() -> HedgeBudget {
-        HedgeBudget(HedgeBudget::FULL.into())
-    }
-}
 
 impl HedgeBudget {
     const FULL: u8 = MAX_SAVED_HEDGES * ANSWERS_PER_HEDGE;
@@ -66,6 +62,10 @@ impl HedgeBudget {
 
     fn add(&self, answers: u8) {
         self.0.store((self.0.load(Relaxed) + answers).min(HedgeBudget::FULL), Relaxed);
+    }
+
+    fn has_one(&self) -> bool {
+        self.0.load(Relaxed) >= ANSWERS_PER_HEDGE
     }
 
     fn take(&self) -> bool {
@@ -157,7 +157,8 @@ impl Client {
         let Shared { routing, hedges, .. } = &*self.shared;
         while !routing.is_overtaken(leg.node) {
             let limit = self.hedge_delay(leg.peer.usual_wait().unwrap_or_default());
-            if timeout(limit, leg.peer.probe()).await.is_err()
+            if hedges.has_one()
+                && timeout(limit, leg.peer.probe()).await.is_err()
                 && !is_crowded(leg.peer)
                 && let Some((other, peer)) = routing.rival(leg.group, leg.node)
                 && timeout(limit, peer.probe()).await.is_ok()
@@ -207,5 +208,5 @@ fn a_client_saves_up_a_few_hedges_and_earns_one_in_many_answers() {
         (0..answers).for_each(|_| budget.handle_answer());
         std::iter::from_fn(|| budget.take().then_some(())).count()
     };
-    assert_eq!([0, 31, 1, 1000].map(hedges_after), [3, 0, 1, 3]);
+    assert_eq!([0, 31, 1, 1000].map(hedges_after), [0, 0, 1, 3]);
 }

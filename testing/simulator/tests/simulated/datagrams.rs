@@ -134,7 +134,7 @@ fn a_client_that_has_lived_a_while_leaves_a_paused_node_for_its_standby() {
         let caller = cluster.caller(WEST).await?;
         caller.must("put /file 1").await?;
         for _ in 0..20 {
-            waits(&caller.client, 1).await;
+            waits(&caller.client, 5).await;
             sleep(Duration::from_secs(1)).await;
         }
         let mut longest = Duration::ZERO;

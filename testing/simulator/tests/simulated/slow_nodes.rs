@@ -26,7 +26,8 @@ async fn reader(cluster: &Cluster) -> Result<(Caller<'_>, [Node; 2]), Violation>
     nodes.retain(|node| peer(node).takes_datagrams());
     nodes.sort_by_key(|node| peer(node).heard());
     let [standby, first] = nodes.try_into().ok().expect("it has two tickets");
-    for _ in 0..20 {
+    // These earn it its hedges.
+    for _ in 0..100 {
         caller.must("stat /file").await?;
     }
     Ok((caller, [first, standby]))
