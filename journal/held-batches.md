@@ -10,6 +10,8 @@ The floor for a read is a bare UDP server: 4.6 µs on the study's machine, most 
 **1. A read that has waited 20 ms marks its caller as crowded** (`279b4e76`). Under a flood, reads wait for confirmations and not in the backlog, so nobody was told to slow down, and after 50 ms each was started afresh on the threads that consensus needs.
 The study measured this line at twice the capacity: goodput from 58,000–81,000 to 97,000–107,000 a second, and failed calls from 79,000 or more to about 1,000.
 As it stood, it failed five sweeps of seeds: a read that waited for a lost leader on an idle node made its client report a write as refused for load. Now 256 calls must be waiting too. The flood was not measured again with that.
+That condition in turn made `overload::they_get_over_it_under_a_fifth_more_load` collapse at `d3637114`, and without it the same commit passed. In a network that is short of packets few reads wait, so clients were no longer told of a crowd, which we take to have held back their hedges.
+It passes again since clients begin with no hedges saved (`b4b2791b`). Each of those is one run of one seed.
 
 **2. The mark is polled by datagram** (`4e89afd4`). The argument is unchanged: the question leaves after the read has arrived. The prototype had a state machine of its own for it, with a fixed repeat after 2 ms, which is the mistake that
 [once made a crowd collapse](read-port.md#what-failed-and-wrong-guesses). So learners use the voters' `Asks`, with another question. They get its choice of peers, its repeats and its way around a firewall for nothing.
