@@ -83,6 +83,11 @@ impl<K: Key, V: Value> Table<K, V> {
         Some(state.get_in_memory(&self.encode(key))?.as_deref().map(V::from_stored).transpose())
     }
 
+    /// Whether memory has the row, or knows that there is none.
+    pub fn is_in_memory(&self, state: &dyn State, key: &K) -> bool {
+        state.get_in_memory(&self.encode(key)).is_some()
+    }
+
     /// Reads a row only so that memory has it.
     pub fn rehearse(&self, state: &dyn State, key: &K) -> Result<(), KvError> {
         state.get(&self.encode(key)).map(drop)

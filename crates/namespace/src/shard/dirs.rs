@@ -81,6 +81,14 @@ pub fn entry(state: &dyn State, dir: DirId, name: &Name) -> Result<Option<Found>
     })
 }
 
+/// Reads what [`entry`] does, but decodes no entry that memory has. One with extended attributes is slow to decode.
+pub fn rehearse_entry(state: &dyn State, dir: DirId, name: &Name) -> Result<(), KvError> {
+    match ENTRIES.is_in_memory(state, &(dir, name.clone())) {
+        true => Ok(()),
+        false => entry(state, dir, name).map(drop),
+    }
+}
+
 /// Like [`entry`], for a caller who has read the directory's own row.
 pub fn entry_in(
     state: &dyn State,

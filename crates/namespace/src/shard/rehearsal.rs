@@ -94,7 +94,8 @@ impl Shard {
             match lock {
                 Lock::Name(dir, name) => {
                     dirs::rehearse(state, *dir)?;
-                    _ = (dirs::entry(state, *dir, name)?, usage::account(state, *dir)?);
+                    dirs::rehearse_entry(state, *dir, name)?;
+                    usage::account(state, *dir)?;
                 }
                 Lock::Directory(dir) => _ = (dirs::get(state, *dir)?, usage::account(state, *dir)?),
                 Lock::Record(file) => _ = self.files.is_spent(state, *file)?,
