@@ -53,6 +53,9 @@ from memory, so the next write to them missed. And a cold command was decoded fo
 
 A rehearsal takes the processor's cache misses that applying took before, so not all of its time is extra. The next step is to find which rows a young cluster still misses, and to hand the rehearsal's rows to the command.
 
+A rehearsal should not decode what it only needs to have in memory. One did, for each name in a prepare, and [the `chmod -R` of 2409](bugs/2409-long-votes-locked-a-shard-for-good.md) timed out on a busy machine.
+Side by side, its three passes took 11.8 CPU-seconds with f1cd14a7, 17.4 with that decoding, and 13.1 without.
+
 ## What it gains
 
 `scripts/bench-crowd --aged --scale 0.05 --retention 6 --regions 1 --clients 1000 --rates 10000 --writes 5 --seconds 8`, on four server cores of a busy machine, two runs each in turn.
