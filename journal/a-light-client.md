@@ -14,6 +14,8 @@ On a quiet machine of 32 AMD EPYC cores, with 40,000 clients, thin LTO, `--scale
 
 **So the gain is a tenth, and 16 cores are not shown to offer 500,000.** In that run 940 calls outlasted their timeout of 3 s, no answer was wrong, and neither the servers nor the load had idle time. It was not profiled, and we do not know which fell behind first.
 Three things count against the load there. So short a run has tens of thousands of first handshakes with storage nodes. A reply that is late or says "crowded" pays for the short way and then for the long one. And two processes share each core.
+A small run supports the second: with four cores for the servers and 120,000 a second offered, 69,000 were served, at 37 µs of the load for each, and the retry loop led the client's part of the profile. Other work took 2 of its 8 cores.
+When only the load is short of time, a call gets cheaper (see below). So the next thing to try is to keep a crowded node's replies on the short way.
 
 The other figures here are from 8 cores of a 32-core Xeon virtual machine whose other cores were compiling, with no LTO: `scripts/bench-crowd --scale 0.03`, 3,000 clients at 40,000 a second, the load on two cores, 8 s, one run each.
 **One binary took 27.6 µs and, two minutes later, 20.0.** So only runs that followed each other are compared, and a difference of a tenth may be noise.

@@ -20,7 +20,7 @@ The aim: with any one node killed, paused or slowed, no call fails and no read w
 | The study's hedge: after 8 ms, unless a node has said that it is crowded | A slow node says just that, so its readers still waited 4.6 s. And 8 ms is within the usual waits at the peak |
 | **Hedge after 20 to 50 ms within a budget, and keep to the winner** | Built (`hedge.rs`). The race is the measurement of recent latency, and costs nothing while all is well |
 
-- **The budget** is three hedges, and one more for 32 answers from a node that is not crowded. So in a flood hedging ends by itself. A hedge that a node with time to spare wins is free.
+- **The budget** begins empty, gains a hedge for 32 answers from a node that is not crowded, and holds three. So in a flood hedging ends by itself. A hedge that a node with time to spare wins is free.
   So are those of a client's other open reads, once one has overtaken their node.
 - **Going back** takes a greeting, a ticket, and four prompt probes 25 ms apart, on the side. One probe would pass three times in ten at a node that runs for 10 ms in 100.
 - **A closed connection** does not end the channel, as the study proposed, because a crowded node closes idle connections and its tickets outlast those. It cuts the next read's delay to 5 ms.
@@ -33,6 +33,10 @@ With learners made to read at their own time, it fails with "back in time".
 
 - It kept the old rule, that a read leaves its node after 120 ms of silence. Where all answers were slow, a read was then sent more than twice. That rule is now a hedge that needs no budget.
 - A hedge mended each lost packet after 20 ms, before the channel's own first repeat at 50. So the channel never learnt that it was lossy, and went on without its early repeats. A call that is overtaken now counts as a loss until its answer turns up.
+
+**A budget that began full brought a cluster down.** In `simulated/overload.rs`, 4,000 clients make 0.3 calls a second each over a network that is nearly full. Their savings covered ten seconds of calls, each overtaking brought five probes, and no node
+can tell its callers of a queue in the network. Service fell to nothing in the fourth second, before the test's fault. This stayed hidden for as long as nodes called every wait of 20 ms a crowd. The timer of repeats had learnt the same lesson, and says so in a comment.
+With an empty budget, and no probes for a write while it is empty (`b4b2791b`), the test serves every call in every second. The two were not tried apart. So a client that has had fewer than 32 answers is hedged only after 120 ms of silence.
 
 ## A voter that stutters is deposed
 
@@ -47,7 +51,7 @@ Any suspect that comes back as the same process is handed no group for 5 s. The 
 ## Measured
 
 `scripts/bench-crowd --fault`, 3,000 clients at 40,000 calls a second, six cores for the servers, 4 s of trouble, no LTO, on a machine whose other cores were compiling. One run each, and two where two figures are given. **No call failed, and no answer was wrong.**
-The newer build also has the session's other changes to reads and writes. The hedges and the deposing were not measured apart, except that a learner's rows cannot owe anything to the deposing.
+The newer build's budget still began full, and the runs were not repeated. It also has the session's other changes to reads and writes. The hedges and the deposing were not measured apart, except that a learner's rows cannot owe anything to the deposing.
 
 | Longest wait, ms | `stat`, `open`, `list`: `f1cd14a7` | now | Any call: `f1cd14a7` | now |
 |---|---|---|---|---|
