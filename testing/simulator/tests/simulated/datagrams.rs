@@ -1,5 +1,6 @@
 //! A client's reads by datagram, on a network that loses or blocks those.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::{join, try_join_all};
@@ -130,11 +131,20 @@ fn a_node_that_stops_is_left_although_the_connection_to_it_was_idle() {
 
 #[test]
 fn a_client_that_has_lived_a_while_leaves_a_paused_node_for_its_standby() {
+    check_leaving_a_paused_node(1, 100 * MS..160 * MS);
+}
+
+#[test]
+fn a_client_that_has_earned_a_hedge_leaves_a_paused_node_sooner() {
+    check_leaving_a_paused_node(5, 20 * MS..60 * MS);
+}
+
+fn check_leaving_a_paused_node(reads_per_s: usize, longest_wait: Range<Duration>) {
     check(0..6, Shape { regions: 2, learners: 3, ..Shape::default() }, async |cluster| {
         let caller = cluster.caller(WEST).await?;
         caller.must("put /file 1").await?;
         for _ in 0..20 {
-            waits(&caller.client, 5).await;
+            waits(&caller.client, reads_per_s).await;
             sleep(Duration::from_secs(1)).await;
         }
         let mut longest = Duration::ZERO;
@@ -144,7 +154,7 @@ fn a_client_that_has_lived_a_while_leaves_a_paused_node_for_its_standby() {
             node.machine.set_paused(false);
             sleep(Duration::from_secs(2)).await;
         }
-        assert!((20 * MS..60 * MS).contains(&longest), "{longest:?}");
+        assert!(longest_wait.contains(&longest), "{longest:?}");
         Ok(())
     });
 }
