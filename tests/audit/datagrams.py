@@ -42,21 +42,24 @@ def resumed(n: Nemesis, region: str) -> None:
     """With the faults over and no other load, each mount of the region reads by datagram again."""
     nodes = [node for node in n.cluster.nodes(role="meta", region=region) if node["pid"] and node["http"]]
 
-    def answered() -> int:
+    by_node: dict[str, int] = {}
+
+    def answered() -> dict[str, int]:
         time.sleep(METRICS_CACHED_S)
-        return sum(total(ANSWERED, page(node, "metrics")[1]) for node in nodes)
+        return {node["name"]: total(ANSWERED, page(node, "metrics")[1]) for node in nodes}
 
     def uses_them() -> bool:
         before = answered()
         for _ in range(100):
             reader.attempt("describe", reader.local(""))
-        return answered() - before >= 90
+        by_node.update((name, count - before[name]) for name, count in answered().items())
+        return sum(by_node.values()) >= 90
 
     with Round(n.world, "service") as r:
         for mount in [mount for mount in r.mounts if mount.region == region and nodes]:
             reader = r.process(mount)
             value = within(TIMEOUT, uses_them)
-            n.record.saw("mount-gives-up-datagrams", "R2", value=value, due=True, mount=reader.name)
+            n.record.saw("mount-gives-up-datagrams", "R2", value=value, due=True, mount=reader.name, by_node=by_node)
 
 
 @story
