@@ -1,6 +1,6 @@
 # Fourth review of changed tests
 
-Somebody who changed none of them read each test that was changed or deleted between `f1cd14a7` and `REVIEWED`, and asked whether it is as strict as before.
+Somebody who changed none of them read each test that was changed or deleted between `f1cd14a7` and `f6b5b7da`, and asked whether it is as strict as before.
 Every Rust test was compared by name and by body, those inside source files too, and every hunk that removes a line from a test's helpers, a script or the audit was read. New tests were not judged.
 
 ## Looser than the promise allowed, and restored
@@ -11,6 +11,11 @@ Every Rust test was compared by name and by body, those inside source files too,
 | The audit's `kept` | It no longer borrowed `emptied`, "since directories move" | None moves there. It is back, with `versions` and `claim` |
 
 Both were run as restored, on `dc90bfaa` with no faults, and held: 30 s of `misled`, and 60 s of `emptied` among seven other rounds on cached mounts.
+
+## Looser, and not restored
+
+`a_client_that_has_lived_a_while_leaves_a_paused_node_for_its_standby` now demands a wait of 20 to 60 ms, where it was 100 to 160. But its client first makes 100 reads, not 20, to earn a hedge.
+**A quiet client's wait is no longer tested.** By the code it is hedged for free after 120 ms. Both cases should run.
 
 ## Looser, because the promise is
 
@@ -34,13 +39,13 @@ R6 to R9 were reworded on purpose, for mounts with `--cache` alone.
 | `a_burst_is_free_and_a_standing_queue…` | The line for the upkeep of leases went | Those now bypass the gate, in `Entrant::of`. **No test of the gate asserts that** |
 | `the_ids_of_new_directories_and_of_snapshots_never_meet` | Half of it went with `unreserved` | `ageing.rs` has that half: no new id is reserved, for the highest draws |
 | `test_users_manage_their_own_keys…` (4500) | A key whose file is rewritten must be refused, where it had to be served | The opposite demand, and the safer one. The revocation is checked as before, on a second key |
+| `with_laggard`, of five tests of snapshots | It waits for the learner's safe time before the kill | The old timing no longer gave the set-up that they need: five lines on the learner's disk. Their checks are the same |
 | The fault runner's deck | Two more cards | A seed deals other faults. No card went, and each of the others comes a little less often |
 
 ## As strict, or stricter
 
 | Test | Change |
 |---|---|
-| `a_client_that_has_lived_a_while_leaves_a_paused_node…` | A wait of 20 to 60 ms, where it was 100 to 160 |
 | `and_so_does_one_that_came_back_before_an_upgrade` (4505) | Its pretended upgrade sets the time that a real one sets. The checks are the same |
 | `a_multiplier_agrees_with_plain_arithmetic` | Random bytes, four shapes, twelve lengths and a guard byte |
 | `where_the_closer_cannot_be_seen…` | Its first line gained the release that precedes every last close, and there are five more cases |
@@ -53,7 +58,16 @@ R6 to R9 were reworded on purpose, for mounts with `--cache` alone.
 | `drive.rs` | It forgives a listing `CursorLost`, which no listing can get |
 | `faults/members.rs` | It changes sets as `admin` now does |
 
-The reviewer moved the body of `a_crowd_writes_while_packets_are_lost…` into a helper, with the same seeds, faults and checks. Nobody else has read that.
+## Tests that are new since `f1cd14a7`, and were changed again
+
+| Test | Change | Judgement |
+|---|---|---|
+| `a_held_read_never_finds_a_moved_directory…` | A lag of 40 ms, for 60 | Sound. A read now leaves the port at 50 ms, and the test still must catch its planted bug on every seed |
+| `a_leader_that_stops_costs_a_crowd_afar…` | Its paused case failed by 5 ms, was taken out, and came back with the fix | The bound is the same. Each case has one seed, where the kill had two |
+| `and_though_all_of_its_disks_stand_still` | Hung disks, for starved connections | It had passed without its guard. Nobody has seen the new form fail either |
+| `slow_nodes.rs`, and the budget of hedges | A client begins with none, so these earn theirs first | They follow the design |
+
+The reviewer moved the body of `a_crowd_writes_while_packets_are_lost…` into a helper, with the same seeds, faults and checks, and gave the audit's added nodes a port for metrics. Nobody else had read those when this was written.
 
 ## The promises
 
