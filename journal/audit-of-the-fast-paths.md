@@ -23,7 +23,30 @@ Each batch must be the exact difference between two of those, in order, and no l
 
 Each was `--duration 4m`, on a new random seed, once, on 24 cores that builds and the whole test suite used too.
 
-RUNS
+| Seed | Commit | Shape, finale | Calls recorded, and checked by benchmarks | Writes by datagram in faults | Verdict |
+|---|---|---|---|---|---|
+| 948541 | `dc90bfaa` | two sets, small logs; all clocks wrong | 101,242 and 607,498 | 115,073 | **Held.** That commit has no held batches, early learners or ceiling yet |
+| 689446 | `d3637114` | two sets | | | **Could not tell**, at its first fault: [4511](bugs/4511-a-session-ticket-ended-the-connection.md), a real bug. It was not run again |
+| 348642 | `d3637114` | short retention; narrowed to 13 faults of metadata nodes and the moves, with no finale | 87,051 and 466,841 | 94,971 | **R2 reported broken**, for one mount. All else held |
+| 783235 | `f6b5b7da` | plain, small logs; a retired region | 114,109 and 467,941 | 62,390 | **P1 reported broken**, in one round. All else held. With the judge mended, the same record passes |
+
+The last seed was drawn among those that replace a metadata node, and it also puts the proxy of 4511 in the way. All binaries had debug assertions, so each hit of the index was compared with the rules.
+No metric counts those hits, held batches or hedges. A profile of the nodes in the third run had samples in a hit's comparison, in `serve_held`, in the write port and in the ceiling. That reads were hedged was not shown.
+
+### R2: a mount seemed to stay on TLS
+
+The check adds up the metrics of a region's nodes around 100 reads. `replace-metadata` had added a node there with no port for metrics, so whatever that node answered was not counted.
+The record does not say which node the mount used, so **this is an inference**. Added nodes now have a port, and the record has each node's count. In the next run both mounts of such a region read all 100 at the added node, which the old check would have called a breach.
+Its bound and its time are unchanged.
+
+### P1: a snapshot fitted no order
+
+The judge took the making of a snapshot for one step. It is two: the instant, and later the name. In `frozen-25788` the north asked for one and was cut off, so `create` ended as unknown.
+The instant fell between two appends. The north had confirmed a third, and then said that there was no such snapshot. For one step that is impossible, and for two it is right: N1 and N3 ask only that both fall within the call, or later if its outcome is unknown.
+All regions showed the same snapshot in the end, and it is the source at one moment.
+
+The judge now leaves out just such a "no": before any read has shown the snapshot, outside the final audit, and only if its making ended as unknown. Two planted violations guard the edges. With that one read left out, the round has an order.
+To model both steps would also cover a read beside a `create` that succeeds, which no round makes.
 
 ## What reading found
 
