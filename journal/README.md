@@ -29,6 +29,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [flat-index](flat-index.md): busy directories with every answer encoded already
 - [a-light-client](a-light-client.md): a cached route, and why a call still costs more than 12 µs
 - [write-port](write-port.md): writes by datagram, and why they saved less than we guessed
+- [write-gate](write-gate.md): a line for each user, and a publish's turn
+- [writes-through-a-failover](writes-through-a-failover.md): any voter takes a write, and hedges it
 - [applying-again](applying-again.md): what a replica does for a write
 - [small-publishes](small-publishes.md): what one costs the storage nodes
 - [waiting-for-the-disk](waiting-for-the-disk.md): rehearsing commands, and learners that apply before their sync
@@ -43,6 +45,9 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [herds](herds.md): many readers of a file that their region lacks
 - [mount-default-speed](mount-default-speed.md): three costs of the default mount
 - [mount-kernel-cache](mount-kernel-cache.md): the kernel keeps names that exist
+- [mount-creates-from-afar](mount-creates-from-afar.md): waiting before the directory's lock
+- [mount-wait-for-primary](mount-wait-for-primary.md): waiting out an outage
+- [mount-replace](mount-replace.md): replacing a mount under its jobs
 - [watching-and-finding](watching-and-finding.md): a cursor that outlives promotions, and an index that only large directories pay for
 
 ## Metadata
@@ -192,6 +197,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [audit-of-release-0.2.0](audit-of-release-0.2.0.md): what the audit found in links, mappings and quotas
 - [strict-audit](strict-audit.md): the checks that were made strict again, and the runs since
 - [testing-the-fixes](testing-the-fixes.md): what testers found in 0.2.0 and in its fixes, and the leads that are left
+- [audit-of-the-fast-paths](audit-of-the-fast-paths.md): the audit of the index, the write port and early learners
+- [fourth-review-of-changed-tests](fourth-review-of-changed-tests.md): the tests that those changed
 - [packages](packages.md): the Debian package, the wheel, and where the compiler is pinned
 - [measurements/performance](measurements/performance.md): earlier runs on one machine
 - [measurements/scaling](measurements/scaling.md): earlier runs on many

@@ -48,6 +48,8 @@ All regions showed the same snapshot in the end, and it is the source at one mom
 The judge now leaves out just such a "no": before any read has shown the snapshot, outside the final audit, and only if its making ended as unknown. Two planted violations guard the edges. With that one read left out, the round has an order.
 To model both steps would also cover a read beside a `create` that succeeds, which no round makes.
 
+Two second readers who wrote neither change have read the ports, and one the judge. They found the first as strict as before, and the second narrow enough. It would also excuse a file that is wrongly missing from such a snapshot before any read has succeeded there, which only the final audit then catches.
+
 ## What reading found
 
 One wrong answer, a small one: [4510](bugs/4510-watch-said-that-a-snapshot-was-missing.md). These suspicions came to nothing:
