@@ -10,7 +10,7 @@ use tidewater_protocol::vitals::{RoleStats, Vitals};
 use tidewater_protocol::write::{Mutate, Op, RequestId};
 use tidewater_protocol::{
     ClientId, DirId, FsError, GroupId, Method, Name, NodeKind, Place, RegionId, Resolved, Role,
-    RpcError, User, codec,
+    RpcError, ShardId, User, codec,
 };
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Caller, Cluster, Shape};
@@ -296,4 +296,49 @@ fn a_leader_that_stops_costs_a_crowd_afar_under_a_quarter_of_a_second() {
         report.assert_passed();
         ControlFlow::<()>::Continue(())
     });
+}
+
+/// A leader with real syncs on a busy host is often quiet for that long, and copies of its writes only slow it further.
+#[test]
+#[should_panic = "bug 4440"]
+fn a_leader_that_is_quiet_for_a_moment_is_sent_few_writes_twice() {
+    let mut counts = (0, 0);
+    let report = World::run(0, Detail::from_environment(), async |world| {
+        let cluster = &Cluster::found(world, Shape { regions: 3, ..Shape::default() }).await?;
+        let (crowd, began) = (callers(cluster, NORTH, 120).await, Instant::now());
+        let voters = cluster.nodes(EAST, NodeKind::Meta);
+        let calls_at_voters = async || {
+            let vitals = voters.iter().map(|it| cluster.observer.call(it.machine.name(), &Vitals));
+            let vitals = try_join_all(vitals).await.unwrap();
+            let tallies = vitals.iter().filter_map(|it| it.calls.get(&(Method::Mutate as u8)));
+            tallies.map(|it| it.calls()).sum::<u64>()
+        };
+        let before = calls_at_voters().await;
+        let member = async |(n, Caller { client, .. }): (usize, &Caller)| {
+            let mut writes = 0;
+            while began.elapsed() < 3000 * MS {
+                sleep(cluster.world.draw_ms(0..40)).await;
+                let path = format!("/{n}-{writes}");
+                client.put(&path, "x").await.unwrap();
+                client.stat(&path).await.unwrap();
+                writes += 1;
+            }
+            writes
+        };
+        let leader = cluster.leader(ShardId(0).into()).await?;
+        let stalls = async {
+            for _ in 0..3 {
+                sleep(800 * MS).await;
+                leader.machine.set_paused(true);
+                sleep(80 * MS).await;
+                leader.machine.set_paused(false);
+            }
+        };
+        let (writes, ()) = tokio::join!(join_all(crowd.iter().enumerate().map(member)), stalls);
+        counts = (writes.into_iter().sum::<u64>(), calls_at_voters().await - before);
+        Ok(())
+    });
+    report.assert_passed();
+    let (writes, calls) = counts;
+    assert!(calls <= writes + writes / 20, "bug 4440: {calls} calls for {writes} writes");
 }
