@@ -84,3 +84,57 @@ We expected the tunnels to be full first, and then the coordinator at 5,900 tran
 6. **A starved storage node keeps its share of the writes**: 271 batches a second at a mean of 9.7 s, against 292 at 5 ms.
 
 By the user's rule the machines were not busy, and the time is in the tail and in waiting. So moving work off a slow or cold node is worth more here than a cheaper call.
+
+The needless pass of point 3 was then mended, as bug 4505.
+
+## The second run: `d3637114`
+
+This came after the flat index, writes by datagram, the queue at the gate and hedges. The shape, the tree and the kind of build were the same, but the machines were new, and their hosts were busier: they took 0.5 to 0.8 cores of a metadata machine, against 0.2 to 0.5.
+**Reads got cheaper, and the job got slower, because writes collapsed.** No answer was wrong, and each audit passed.
+
+| | Measured | The first run | The limit |
+|---|---|---|---|
+| The job of 240 million calls | **141 and 138 s**, at the rates of two runs | 129 s | 62 s: a bare echo carried 3,881,000 a second |
+| The ports' time for a read, at 1,000,000 a second | 19 µs | 27 | |
+
+| Offered | For | Served | Failed; never sent | `stat`, east | west | north | Move, east | Bare echo, east |
+|---|---|---|---|---|---|---|---|---|
+| 500,000 | 20 s | 500,917 | 11 | 11 / 69 | 13 / 2,100 | 10 / 54 | 74 / 296 | 3.0 / 29 |
+| 1,000,000 | 30 s | 994,254 | **88,323**; 34,263 | 21 / 494 | 20 / 5,910 | 18 / 2,510 | **1,800** / 9,950 | 5.1 / 53 |
+| 2,000,000 | 30 s | 1,902,801 | 344,958; 1.2 million | 2,210 / 12,600 | 128 / 15,300 | 78 / 14,000 | 4,870 / 15,000 | 9.3 / 75 |
+| 2,000,000 | 120 s | 1,698,112 | 630,356; 30 million | 2,570 / 22,700 | 12,700 / 50,400 | 9,310 / 37,400 | 8,800 / 42,900 | 11 / 137 |
+| 2,500,000 | 20 s | 2,187,452 | 358,437; 2.0 million | 2,150 / 10,200 | 1,000 / 6,180 | 1,540 / 15,400 | 7,400 / 15,100 | 11 / 68 |
+| 3,000,000 | 15 s | 2,253,580 | 386,557; 5.1 million | 4,710 / 11,700 | 2,740 / 11,500 | 3,110 / 13,900 | 11,000 / 18,400 | 12 / 81 |
+| 2,000,000 | 120 s | 1,734,925 | 653,764; 26 million | 513 / 8,140 | 8,400 / 62,500 | 7,990 / 34,500 | 6,530 / 25,500 | 9.3 / 68 |
+| 500,000, with a power cut | 80 s | 499,996 | 9 | 14 / 223 | 10 / 150 | 10 / 418 | 119 / 596 | 3.9 / 68 |
+
+The runs of 120 s and the last gave up on a call after 30 s, and the others after 10. A client has at most 16 calls open, so writes that hang also hold up its reads.
+
+| In the first run of 120 s | Half of the machines | 90% | The last | Why it was last |
+|---|---|---|---|---|
+| Making the tree | 540 s | 540 | 540 | |
+| Connecting | 32 s | 36 | 48 | One machine was last in all four. Its host took 47% of its cores during the load |
+| Typical `stat` | 10.5 s | 15.3 | 37.4 | |
+| Slowest 1% | 33 s | 39 | 85 | |
+| The audit, after the last calls | 31 s | 35 | 37 | |
+
+| Share of the cores | Computing | In the kernel | The tunnel | Taken by the host | Idle | Other |
+|---|---|---|---|---|---|---|
+| Metadata, in the primary | 28% | 11% | 20% | 14% | 25% | 3% |
+| Metadata, elsewhere | 23% | 11% | 21% | 11% | 29% | 4% |
+| Storage and load | 33% | 16% | 24% | 10% | 14% | 3% |
+
+Some task waited for a disk during 3 to 8% of the time. A read spent 63 ms in a voter, and a write 359.
+
+**The power cut** was as before. Waits rose to 4 s while the node was away. The slowest 1% of the primary's `stat` fell from 4,120 ms to 223. But some calls waited 19 to 35 s, nine writes ended unknown, and the longest waits were still 10 s when the run ended, half a minute after the return. We did not find out why.
+
+### What stands in the way
+
+**Moves never passed 2,200 a second**, where the first run made 5,000. At 1,000,000 a second only 9,100 of 13,050 writes were done. There are two suspects, and one run cannot tell them apart.
+
+1. **Two busy nodes shared a set.** In both runs one node beside the coordinator's took several times the others' writes. In the first it was in another set, and now in the coordinator's.
+   At 1,000,000 a second that set's nodes took 500 to 760 ms for a write, and the other nine 74 to 96. Shards are placed by their numbers, and not by their load.
+2. **Writes multiply when they are slow.** The voters got 1.0 requests for each write in the first run. Now they got 1.3 at 500,000 a second and 1.65 at 1,000,000, and a learner got 3.8 times as many as before.
+   Hedges, passing on and the gate's deferrals all repeat a write, and the counts do not say which did.
+
+The next step is to run both commits in turn with four sets, slowed to these machines' round trips, and with the same placement. One machine may be enough for that.
