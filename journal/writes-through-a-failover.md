@@ -43,7 +43,7 @@ The guess shifted the timing of a test that moves the primary, and one write too
 ## On 84 machines writes collapsed
 
 With changes 1 and 2, the write port and [the gate's line](write-gate.md), at d3637114, 1,000,000 calls a second got 9,100 of their 13,050 writes done, and moves took 2 to 8 s. f1cd14a7 had carried 26,000.
-Voters got 1.3 `Mutate` calls for each write at 500,000 a second and 1.65 at 1,000,000, where they had got 1.0. A learner got 3.8 times as many. **This is not mended. All that follows is by reading, and no run has told the causes apart.**
+Voters got 1.3 `Mutate` calls for each write at 500,000 a second and 1.65 at 1,000,000, where they had got 1.0. A learner got 3.8 times as many. **This is not mended, and is [bug 4440](bugs/4440-a-quiet-leader-is-sent-writes-twice.md). All that follows is by reading, and no run has told the causes apart.**
 
 | Change | Can it multiply writes when leaders are merely slow? |
 |---|---|
