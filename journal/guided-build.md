@@ -10,3 +10,22 @@ Those builds ran side by side on a busy machine. One after the other, the gain w
 - **The rates follow the number of cores**, and are low. A cluster that is overloaded would train the code that sheds calls.
 - **`llvm-profdata` must be of the compiler's LLVM.** Debian 12's plain one is 14, and Rust 1.95 has 22. The script looks for the right one before it builds, and says how to get it. It installs nothing.
 - **The first build links with thin LTO.** Counters are put in before linking, and Cargo gives both builds the same symbols as long as the profile's name is the same.
+
+## What it gains
+
+At `46a6e048`, with thin LTO on a quiet machine of 32 cores, the main job from 40,000 clients at 260,000 a second. Each build ran once at that rate, for 8 s:
+
+| µs a call | Plain | Guided | Change |
+|---|---|---|---|
+| Metadata nodes | 38.9 | 33.2 | -15% |
+| of which the read ports | 17.3 | 17.0 | -2% |
+| Storage nodes | 11.5 | 10.5 | -9% |
+| The load | 32.0 | 26.3 | -18% |
+
+The ports gain almost nothing now, where the trial gave 15%. We guess that the flat index has left them mostly the kernel and the cipher.
+The highest rates that held in steps of 50,000 were 210,000 and 310,000. [docs/performance.md](../docs/performance.md#40000-clients) has every run. For two minutes the guided build missed at 310,000, with a stall of 3 s that we have not explained, and then held at 279,000.
+
+**What failed.** The first try used the profile `dist`, beside a plain build with fat LTO, and was stopped after 20 minutes with no log. With `release` the whole script took under 11 minutes, beside two other builds.
+So **the script has run to its end only with `release`**; with `dist`, only on a toy workspace. What the profile does to large files and to a mount was not measured.
+
+For comparison, `92fd7787` with fat LTO once held 250,000 for two minutes, before the safety fixes that took `ec2acdd3` down to 160,000.
