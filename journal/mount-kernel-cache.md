@@ -77,3 +77,5 @@ The flush cannot go, since it ends a process's `fcntl` locks.
 
 With `--cache-all` only opens are left, and a read takes 0.58 ms at the median where a `stat` takes none. A warm open still waits for nodes to hear of the open file ([2841](bugs/2841-a-reader-stopped-at-once-loses-a-short-file.md)).
 Keeping the bytes of small files in the mount would spare that wait, and weaken nothing. It was not built, and its share was not measured.
+
+The cache that this replaced took 0.3 ms for a `stat` from 100 ms away at 9a4582df, by `scripts/bench-afar`, and changed no other figure of that script.

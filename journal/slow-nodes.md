@@ -51,7 +51,7 @@ Any suspect that comes back as the same process is handed no group for 5 s. The 
 ## Measured
 
 `scripts/bench-crowd --fault`, 3,000 clients at 40,000 calls a second, six cores for the servers, 4 s of trouble, no LTO, on a machine whose other cores were compiling. One run each, and two where two figures are given. **No call failed, and no answer was wrong.**
-The newer build's budget still began full, and the runs were not repeated. It also has the session's other changes to reads and writes. The hedges and the deposing were not measured apart, except that a learner's rows cannot owe anything to the deposing.
+The newer build's budget still began full, and the runs were not repeated. It also has the other changes to reads and writes. The hedges and the deposing were not measured apart, except that a learner's rows cannot owe anything to the deposing.
 
 | Longest wait, ms | `stat`, `open`, `list`: `f1cd14a7` | now | Any call: `f1cd14a7` | now |
 |---|---|---|---|---|

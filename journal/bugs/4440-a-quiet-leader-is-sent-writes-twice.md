@@ -10,4 +10,6 @@ That this is what brought the 84 machines down is **not shown**: the write gate 
 **Why it is open.** It was found too late to try a fix on those machines. Hedging only once the leader has changed would end it, but probably breaks the bound for a paused leader.
 [The design's page](../writes-through-a-failover.md#on-84-machines-writes-collapsed) has what to try, in order.
 
+**Also unexplained in that run.** After a leader's power cut and return at 500,000 calls a second, some calls waited 35 s, and nine writes ended as unknown.
+
 **Test.** `a_leader_that_is_quiet_for_a_moment_is_sent_few_writes_twice` is expected to fail.
