@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_kv::KvError;
-use tidewater_net::{Env, JobTimes, Peer, Task};
+use tidewater_net::{Env, Peer, Task};
 use tidewater_protocol::NodeId;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -34,13 +34,12 @@ pub struct Driver<M: Machine> {
     jobs: FuturesUnordered<Task<Result<Done, KvError>>>,
     batches: FuturesUnordered<Task<Result<Outcome<M>, KvError>>>,
     cold_batches: FuturesUnordered<Task<Result<Vec<Progress>, KvError>>>,
-    log_times: JobTimes,
 }
 
 impl<M: Machine> Driver<M> {
     pub fn new(env: Env, node: Node<M>, disks: Disks, addresses: Arc<Addresses>) -> Driver<M> {
-        let (jobs, batches, cold_batches, log_times) = Default::default();
-        Driver { env, node, disks, addresses, jobs, batches, cold_batches, log_times }
+        let (jobs, batches, cold_batches) = Default::default();
+        Driver { env, node, disks, addresses, jobs, batches, cold_batches }
     }
 
     /// Runs until there is a fault, or nobody is left to make requests.
@@ -148,12 +147,7 @@ impl<M: Machine> Driver<M> {
     fn carry_out(&mut self) {
         while let Some(job) = self.node.poll_job() {
             let disks = self.disks.clone();
-            self.jobs.push(match job {
-                Job::WriteLog(..) | Job::WriteMark(_) => {
-                    self.env.blocking_timed(&self.log_times, move || job.run(&disks))
-                }
-                _ => self.env.blocking(move || job.run(&disks)),
-            });
+            self.jobs.push(self.env.blocking(move || job.run(&disks)));
         }
         let (wall, known) = (self.env.wall_time(), self.addresses.all());
         while let Some((to, envelope)) = self.node.poll_envelope(wall) {
