@@ -80,3 +80,5 @@ A cold write is slower than it was, probably because it now changes threads and 
 - Rare commands are not rehearsed in full: links, restores, quotas and releases of held files. Nor is a reader's scan of old history. They can still read the disk under the lock.
 - So can some background readers, freezing a snapshot, and loading a machine from one that has arrived.
 - A reader that keeps a cursor cannot simply be run again after a miss, so only readers without one are rehearsed.
+
+Commit c67da9af removes the last guess about quick disks, which lets a metadata node sync on the thread that runs its tasks. It is in the history and not in the code: a lone create was 1, 6 and 32% slower with it, in three noisy pairs of runs.
