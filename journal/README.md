@@ -199,6 +199,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [testing-the-fixes](testing-the-fixes.md): what testers found in 0.2.0 and in its fixes, and the leads that are left
 - [audit-of-the-fast-paths](audit-of-the-fast-paths.md): the audit of the index, the write port and early learners
 - [fourth-review-of-changed-tests](fourth-review-of-changed-tests.md): the tests that those changed
+- [a-test-that-raced-a-rename](a-test-that-raced-a-rename.md): why a test of rotten disks failed once
 - [packages](packages.md): the Debian package, the wheel, and where the compiler is pinned
 - [measurements/performance](measurements/performance.md): earlier runs on one machine
 - [measurements/scaling](measurements/scaling.md): earlier runs on many

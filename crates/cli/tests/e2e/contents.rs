@@ -25,9 +25,11 @@ fn storage(number: usize) -> String {
     format!("east-storage-{number}")
 }
 
-/// The files that are not empty on a storage node, which are its blocks.
+/// The files that are not empty on a storage node, which are its blocks. The temporary file of its scrub's times is left
+/// out, since a running node renames that at any moment.
 fn blocks_on(cluster: &Cluster, number: usize) -> Vec<(PathBuf, u64)> {
     let entries = WalkDir::new(cluster.node(&storage(number)).data_dir).into_iter().flatten();
+    let entries = entries.filter(|entry| entry.file_name() != "scrubbed.part");
     let files = entries.filter_map(|entry| Some((entry.metadata().ok()?, entry.into_path())));
     files
         .filter(|(it, _)| it.is_file() && it.len() > 0)
