@@ -6,3 +6,4 @@ A block that vanished would be a loss, so we traced a node's renames and removal
 That this was the file is an inference from that one trace.
 
 The listing now leaves out that one name. Every block is garbled as before, and one that vanishes still fails the test.
+A second reader found the four tests that use it as strict, and noted that a block's own `.part` file could vanish in the same way if a late write overlapped the listing.
