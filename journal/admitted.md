@@ -38,7 +38,7 @@ Those in bold are new, and were reproduced. Every promise that had been narrowed
 | A write that a cut or a revocation overtakes may still apply. | It ends as unknown (E4). P5 refuses what has not been sent. |
 | In the primary, calls wait for a set without a majority, and hold up their directory. So does a second claimant. | They end at their timeout (P6c). |
 | Slow failovers, a listing of the past that says "retry", failed calls on overloaded cores, waiters out of order, a link that is narrower than the load, writes that wait for one of three storage nodes. | They cost time, and speed is not promised. |
-| No deadlock detection. Listing takes the right to search. A working directory is lost below a closed one. `ESTALE` from `/dev/fd`. | D2 leaves out what [semantics.md](../docs/semantics.md) lists. |
+| No deadlock detection. Listing takes the right to search. A working directory is lost below a closed one. `ESTALE` from `/dev/fd`. | D2 leaves out what [semantics.md](../docs/using/semantics.md) lists. |
 | `get -r` stops at an unreadable file. A stuck name has a runbook entry. | The runbook does what it shows (O12). No way to strand a name is known. |
 | A file's id stays good after a `chmod`. A file that one may run, or owns, can be read. A reader can hold a lock. | So it is with an open descriptor, and with any file system whose client runs the program. |
 | A storage node reads all files, and a metadata node can pose as anybody. Two users or a `host` can fill a node, and a flood can keep new clients out. | X3, X4 and X8 promise no more. |

@@ -1,6 +1,6 @@
 # Every attack that was tried, and what it found
 
-Bold is what happened before the fix. [attacks.md](attacks.md) has the figures, and [docs/security.md](../docs/security.md) what holds today.
+Bold is what happened before the fix. [attacks.md](attacks.md) has the figures, and [docs/running/security.md](../docs/running/security.md) what holds today.
 
 | Attack | Outcome |
 |---|---|

@@ -1,7 +1,7 @@
 # Attacks
 
 We listed every call with what its handler checks, and then made the calls that the client never would.
-[docs/security.md](../docs/security.md) has the outcomes. Every hole was first found by reading, except that listings could stall a node.
+[docs/running/security.md](../docs/running/security.md) has the outcomes. Every hole was first found by reading, except that listings could stall a node.
 
 ## A file's own permissions
 

@@ -1,6 +1,6 @@
 # Changing the primary region
 
-The argument is in `crates/promotion/src/lib.rs`, and the promises in [docs/primary-region.md](../docs/primary-region.md).
+The argument is in `crates/promotion/src/lib.rs`, and the promises in [docs/running/primary-region.md](../docs/running/primary-region.md).
 
 ## The problem
 

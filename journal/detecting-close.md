@@ -31,7 +31,7 @@ normal exit kills the other threads. The exit code tells the two apart.
 | a flush by the opener or writer (Mountpoint for S3, we were told) | rows 1 and 4 |
 | the release | close returns before the save, cannot fail, and a killed writer looks like any other |
 | every flush, replacing the last version | shows partial files, and destroys the earlier file of a writer that is then killed |
-| **the flush after which `/proc` shows no descriptor** | what `/proc` does not show; see `docs/semantics.md` |
+| **the flush after which `/proc` shows no descriptor** | what `/proc` does not show; see `docs/using/semantics.md` |
 
 We built the last, with the release as the fallback whenever there is doubt.
 

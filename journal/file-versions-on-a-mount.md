@@ -1,6 +1,6 @@
 # Files with versions, on a mount
 
-This replaces the model of [detecting-close](detecting-close.md). `docs/semantics.md` has the rules.
+This replaces the model of [detecting-close](detecting-close.md). `docs/using/semantics.md` has the rules.
 
 ## The problem
 

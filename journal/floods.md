@@ -1,6 +1,6 @@
 # Floods: keeping the excess in the clients
 
-[docs/overload.md](../docs/overload.md) has the rules. [overload.md](overload.md) and [shelved/shedding.md](shelved/shedding.md) are the earlier attempts.
+[docs/running/overload.md](../docs/running/overload.md) has the rules. [overload.md](overload.md) and [shelved/shedding.md](shelved/shedding.md) are the earlier attempts.
 
 ## The problem
 

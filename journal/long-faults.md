@@ -30,7 +30,7 @@ Three habits lie behind these.
 ## What we do now
 
 An *accident* lasts longer than every grace and retention period, strikes any number of nodes, and is then undone. It destroys nothing, so nothing may be lost.
-We shortened the periods instead of lengthening the runs: an accident takes 20 simulated seconds. [testing.md](../docs/testing.md) lists the accidents and the checks.
+We shortened the periods instead of lengthening the runs: an accident takes 20 simulated seconds. [testing.md](../testing/README.md) lists the accidents and the checks.
 
 One general seed in fifty is *long*: it has storage nodes, short periods, an archive of files that nobody touches, and one or two accidents after its usual faults.
 Making all seeds long would have cost about ten times as much. Every seed now keeps its load going until the regions have caught up, and half have logs and windows that overflow.

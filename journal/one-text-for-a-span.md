@@ -26,7 +26,7 @@ A separate program in Python, written from the description, gave the same digest
 Padding needed care. A writer could withhold the last data block and have parity that implies padding other than zeros. Repair would rebuild the block with zeros, and the
 stored parity would then disagree with it. Such a span now counts as damaged.
 
-The digest has 128 bits, so two texts for one id take 2^64 hashes, like the other secrets in `docs/security.md`. With 160 bits the layout of the longest file would not fit in a request.
+The digest has 128 bits, so two texts for one id take 2^64 hashes, like the other secrets in `docs/running/security.md`. With 160 bits the layout of the longest file would not fit in a request.
 
 ## Measured
 

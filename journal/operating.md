@@ -11,7 +11,7 @@ It gives a verdict and then troubles, each with a remedy. The tables are behind 
 not in the servers, since it is most needed when they have no majority. Its exit code stays 0, because scripts read its
 JSON while they cause faults.
 
-`docs/operations.md` is run by a test: its console blocks are the commands and what they must print, and its comments
+`docs/running/operations.md` is run by a test: its console blocks are the commands and what they must print, and its comments
 cause the faults. A test with its own copy of the commands would have let the page rot. The price is that the page uses
 the dev cluster's names, and that `systemctl` is stood in for.
 

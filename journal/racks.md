@@ -43,6 +43,6 @@ reshuffle, and with several a move copies whole shards, which an operator should
 
 `registry/tests/racks.rs` has tables on the real planner: the code for seven shapes, no exposure after any single step of repair, growth, crowding and drain, spreading an old cluster,
 a lost rack and its return, refused drains, and the reserved disk. The simulator's `keeper/racks.rs` names racks under load, and then destroys the rack of the registry's leader.
-The part "Racks" of `docs/operations.md` runs on real processes under load. `scripts/bench-fleet` loses 20 nodes of 625.
+The part "Racks" of `docs/running/operations.md` runs on real processes under load. `scripts/bench-fleet` loses 20 nodes of 625.
 
 **Not done.** The simulator's random seeds and the fault runner know no racks. There is one level only, so no rows or rooms. No metric or console view has the exposed volumes.

@@ -1,7 +1,7 @@
 # Real programs, and a model, against the mount
 
 The first mount passed its own tests and `pjdfstest`, and lost data under Slurm, `mkstemp` and joblib. Those tests asked what its authors had thought of.
-These two ask a local disk, and the rules. [docs/testing.md](../docs/testing.md) says how to run them.
+These two ask a local disk, and the rules. [testing/README.md](../testing/README.md) says how to run them.
 
 ## The corpus
 

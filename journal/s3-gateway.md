@@ -1,6 +1,6 @@
 # The S3 gateway
 
-polars, Delta Lake, Lance and Spark cannot use `tidewater://`, and all of them speak S3. [docs/s3.md](../docs/s3.md) says what the gateway does.
+polars, Delta Lake, Lance and Spark cannot use `tidewater://`, and all of them speak S3. [docs/using/s3.md](../docs/using/s3.md) says what the gateway does.
 [shared-bytes.md](shared-bytes.md) is about how an upload is completed.
 
 ## Which s3s

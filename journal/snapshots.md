@@ -5,7 +5,7 @@
 A default read asks the cluster, so a warm `import pandas` makes 2,750 requests: 110 million for one launch on 40,000 machines. Nobody could freeze a data set either.
 c15dc10 built snapshots ([its entry](shelved/snapshots.md) says why they are a copy of the entries, in immutable pages). Its design was sound for ordinary faults, but it knew nothing of
 restores from a backup, or of the rule that the past is closed by the present. Two faults were reproduced on it: after a restore one snapshot served another's bytes, and Bob's snapshot of
-`/home` kept Alice's file readable after she had closed it. This entry is about what changed. [docs/snapshots.md](../docs/snapshots.md) has the promises.
+`/home` kept Alice's file readable after she had closed it. This entry is about what changed. [docs/using/snapshots.md](../docs/using/snapshots.md) has the promises.
 
 ## Ids
 

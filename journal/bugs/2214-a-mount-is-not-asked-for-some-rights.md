@@ -14,7 +14,7 @@ The source shows why no fourth try can do better: the two ways are branches of o
 
 **Why inotify stays open.** No such refusal reaches it. Even if the mount refused entry to a directory of mode 711, `..` from a directory below leads there with no request, and only that option has the kernel check a watch.
 
-**The rest of "What is not defended"** in [security.md](../../docs/security.md#what-is-not-defended) was compared with the promises, by reading.
+**The rest of "What is not defended"** in [security.md](../../docs/running/security.md#what-is-not-defended) was compared with the promises, by reading.
 
 | What is not defended | Does it break a promise? |
 |---|---|

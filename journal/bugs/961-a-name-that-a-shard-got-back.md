@@ -14,5 +14,5 @@ and does not descend into a second name that a directory has inside itself.
 
 **Cost.** One question and one fact on the wire. The question scans the parent's entries, once for each directory that needs it, and only after writes were lost.
 
-**Left,** after a loss that [the promises do not cover](../../docs/operations.md#a-diverged-region). `rm -r` of a second name removes what is listed under it, which is also under the first. A mount cannot look up a name whose directory is gone, so that takes `tidewater rmdir`.
+**Left,** after a loss that [the promises do not cover](../../docs/running/operations.md#a-diverged-region). `rm -r` of a second name removes what is listed under it, which is also under the first. A mount cannot look up a name whose directory is gone, so that takes `tidewater rmdir`.
 A directory whose own shard has lost its move is checked against its old ancestors for a credential of one user, until it is moved to another parent.

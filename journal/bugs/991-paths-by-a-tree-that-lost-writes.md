@@ -17,4 +17,4 @@ If it had lost a `chmod`, it decided `mkdir` and `mv` by the old mode. And an in
 After most voters of a set have rebooted there are a few more reigns, and each cached path is resolved once more.
 A tree stays in doubt for good: a path that is not cached then takes a request for each name, and moves of directories involve all shards.
 
-**Left.** Until the sweep, some tenths of a second after the set serves again, the tree is still believed. That breaks no promise, since [none covers such a loss](../../docs/operations.md#a-diverged-region).
+**Left.** Until the sweep, some tenths of a second after the set serves again, the tree is still believed. That breaks no promise, since [none covers such a loss](../../docs/running/operations.md#a-diverged-region).

@@ -199,7 +199,7 @@ Those runs had an election timeout of 400 ms, which is now only the longest:
 
 A metadata node that is lost in another region holds up that region's writes for 250 ms under a steady load, and otherwise for 500 ms.
 
-These runs predate [the present handling of floods and failures](../../docs/overload.md).
+These runs predate [the present handling of floods and failures](../../docs/running/overload.md).
 
 ## Bytes
 

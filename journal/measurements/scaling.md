@@ -1,6 +1,6 @@
 # Runs on many machines, up to 5864b110
 
-Every run, as it was written up at the time. [docs/scaling.md](../../docs/scaling.md) has the latest figures.
+Every run, as it was written up at the time. [docs/running/scaling.md](../../docs/running/scaling.md) has the latest figures.
 
 The target is 2,000,000 calls a second from 40,000 clients inside the [wait bounds](../../docs/benchmarks.md). **It has not been reached.** By our figures it takes about 180 small
 machines, and 72 were the most to be had. In three regions:
@@ -195,7 +195,7 @@ We take the cause to be a few large and popular files, which are not lent at thi
 
 ### Spinning disks
 
-These are real nodes on **modelled** disks of 100 seeks and 150 MB a second, with no cache: one run each of `scripts/bench-seeks --copies-up-to 4MiB`, on 16 disks with [the settings for them](../../docs/deployment.md#spinning-disks).
+These are real nodes on **modelled** disks of 100 seeks and 150 MB a second, with no cache: one run each of `scripts/bench-seeks --copies-up-to 4MiB`, on 16 disks with [the settings for them](../../docs/running/deployment.md#spinning-disks).
 
 | | |
 |---|---|

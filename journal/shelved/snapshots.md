@@ -8,7 +8,7 @@ What follows describes commit `c15dc10`, not today's code.
 
 Every `stat` and `open` on a mount goes to the cluster. `import pandas` made 3,000 requests each time, and 40,000 machines would all ask the few shards of one
 environment. Software and data sets never change, but nothing said so, and [leases](../mount-paths.md) need a clock. A snapshot says so: its name is never used again, so
-all that is below it can be cached for good. [docs/snapshots.md](../../docs/snapshots.md) has what it promises.
+all that is below it can be cached for good. [docs/using/snapshots.md](../../docs/using/snapshots.md) has what it promises.
 
 ## What a snapshot is
 

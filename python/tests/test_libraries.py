@@ -1,4 +1,4 @@
-"""pandas, pyarrow and numpy, and the examples of docs/python.md."""
+"""pandas, pyarrow and numpy, and the examples of docs/using/python.md."""
 
 import re
 from concurrent.futures import ThreadPoolExecutor
@@ -64,10 +64,10 @@ def test_numpy_reads_what_it_wrote(fs, path, save):
 
 
 def test_the_examples_in_the_guide(cluster):
-    guide = Path(__file__).parents[2] / "docs/python.md"
+    guide = Path(__file__).parents[2] / "docs/using/python.md"
     examples = re.findall(r"```python\n(.*?)```", guide.read_text(), re.DOTALL)
     assert examples
-    exec(compile("\n".join(examples), "the examples of docs/python.md", "exec"), {})
+    exec(compile("\n".join(examples), "the examples of docs/using/python.md", "exec"), {})
 
 
 def test_pyarrow_takes_the_file_system_and_no_url(fs, path):

@@ -18,7 +18,7 @@ const AMPLE_VOTERS: usize = 5;
 const INIT_HELP: &str = r#"Example:
   tidewater init hosts.toml deploy/
 
-A hosts file lists the regions, the primary first. See docs/deployment.md for the rest.
+A hosts file lists the regions, the primary first. See docs/running/deployment.md for the rest.
   [[regions]]
   name = "east"
   nodes = [

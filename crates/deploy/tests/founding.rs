@@ -12,7 +12,7 @@ use tidewater_protocol::{ClusterMap, NodeId, RegionId, Role};
 
 /// The example in the guide, so that it stays right.
 fn example() -> &'static str {
-    let guide = include_str!("../../../docs/deployment.md");
+    let guide = include_str!("../../../docs/running/deployment.md");
     guide.split("```toml\n").nth(1).unwrap().split("```").next().unwrap()
 }
 

@@ -48,7 +48,7 @@ pub struct Trouble {
     pub what: String,
     /// What to do about it.
     pub remedy: String,
-    /// The part of docs/operations.md that says more.
+    /// The part of docs/running/operations.md that says more.
     pub section: &'static str,
 }
 
@@ -293,7 +293,7 @@ impl Doctor<'_> {
                 "Most of their replica set is down. Start {absent}, with the disks that they have."
             )
         } else if 2 * damaged.count() > set.len() && !waiting.is_empty() && absent.is_empty() {
-            "Most of their nodes have set a damaged log or store aside, which may hold the only copy. Erase nothing, and read docs/operations.md#a-metadata-nodes-disk before you vouch.".into()
+            "Most of their nodes have set a damaged log or store aside, which may hold the only copy. Erase nothing, and read docs/running/operations.md#a-metadata-nodes-disk before you vouch.".into()
         } else if replicas().all(|replica| replica.log.is_empty()) {
             "Their nodes' disks are empty. If the cluster has been in use, put the right disks back and restart the nodes. Only if it is new, start every node and run `tidewater admin bootstrap`.".into()
         } else if 2 * waiting.len() < set.len() && absent.is_empty() || waiting.is_empty() {

@@ -1,4 +1,4 @@
-//! Tidewater as a Linux file system. `docs/semantics.md` says what each operation does.
+//! Tidewater as a Linux file system. `docs/using/semantics.md` says what each operation does.
 //!
 //! * The kernel is told to remember no name and no attribute, so it asks for every step of a path.
 //!   `scout` answers them all with one request to the cluster. The kernel does keep contents, which

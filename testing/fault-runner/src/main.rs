@@ -1,4 +1,4 @@
-//! Puts a cluster of real processes on trial. `docs/testing.md` says how to use it.
+//! Puts a cluster of real processes on trial. `testing/README.md` says how to use it.
 //!
 //! Three parts know each other only through files. The [`load`] makes calls and writes a
 //! [`record`]. The [`faults`] strike a dev cluster, and list what they did. The [`verdict`] holds

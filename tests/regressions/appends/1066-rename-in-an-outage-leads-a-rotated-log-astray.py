@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Owed (rule 3 of docs/semantics.md): a log's lines follow it if another machine moves it, whatever this mount then does with the old name.
+"""Owed (rule 3 of docs/using/semantics.md): a log's lines follow it if another machine moves it, whatever this mount then does with the old name.
 
 If this mount renamed the name's next file, and an outage began just then, the log's draft went along to a name that its file had never had.
 Its next save gave ESTALE.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two regions are retired at once, and each is let go because the other has a sound copy of a file.
 
-Owed (docs/operations.md): retiring "is refused if it has the only copy of a file". East's copies have rotted, so one of the two must stay.
+Owed (docs/running/operations.md): retiring "is refused if it has the only copy of a file". East's copies have rotted, so one of the two must stay.
 """
 import os, signal, subprocess
 from rig import *

@@ -73,7 +73,7 @@ impl WaitHealthy {
     /// The words for a `trouble` that makes `status` say FAILING, unless the operator accepts it.
     fn failure(&self, Trouble { verdict, what, section, .. }: &Trouble) -> Option<String> {
         let counts = *verdict == Verdict::Failing && !self.despite.iter().any(|it| it == section);
-        counts.then(|| format!("{what} See docs/operations.md#{section}"))
+        counts.then(|| format!("{what} See docs/running/operations.md#{section}"))
     }
 }
 

@@ -156,7 +156,7 @@ impl<'a> Report<'a> {
         };
         let troubles = self.troubles.iter().map(|Trouble { what, remedy, section, .. }| {
             let (what, remedy) = (output::wrap("* ", what), output::wrap("  Do:  ", remedy));
-            format!("\n{what}\n{remedy}\n  See: docs/operations.md#{section}")
+            format!("\n{what}\n{remedy}\n  See: docs/running/operations.md#{section}")
         });
         let oldest = self.regions.iter().filter_map(|region| region.oldest_scrub_s).max();
         let scrub = oldest.map(|seconds| {

@@ -1,4 +1,4 @@
-//! Runs docs/operations.md, so that it stays true.
+//! Runs docs/running/operations.md, so that it stays true.
 //!
 //! Each part has a cluster of its own. In its console blocks and its comments, a line that begins with
 //! `$` goes to bash. It must print the lines that follow it, in which any number stands for any other
@@ -13,7 +13,7 @@ use crate::admin::under_load;
 use crate::check::strand_an_intent;
 use crate::harness::{Cluster, PROGRAM, TIMEOUT, noise, run};
 
-const PAGE: &str = include_str!("../../../../docs/operations.md");
+const PAGE: &str = include_str!("../../../../docs/running/operations.md");
 
 /// These only look, and what they show comes about in its own time.
 const POLLED: [&str; 3] = ["tidewater status", "tidewater df", "tidewater admin disks"];

@@ -13,7 +13,7 @@ pub fn safety(troubles: &[Trouble]) -> Verdict {
             health::Verdict::Ok => Good,
         },
         text: what.clone(),
-        advice: Some(format!("{remedy} See docs/operations.md#{section}")),
+        advice: Some(format!("{remedy} See docs/running/operations.md#{section}")),
     };
     Verdict::new(troubles.iter().map(finding).collect(), |worst| match worst {
         Down => "Not every call can be served",

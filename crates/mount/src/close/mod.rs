@@ -5,7 +5,7 @@
 //! leave half of a file that it had opened itself. [`Writers`] gives them what they need to know from `/proc`: whose
 //! thread the caller is, whether it is being killed, and whether an opener that has not written has another descriptor.
 //!
-//! `docs/semantics.md` states the rules for users, and `tests.rs` as a table.
+//! `docs/using/semantics.md` states the rules for users, and `tests.rs` as a table.
 
 mod direct;
 mod mappers;

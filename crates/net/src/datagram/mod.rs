@@ -10,7 +10,7 @@
 //!
 //! `packet` is the format. `tickets` and `replies` are the server's end, and `session` is the caller's. None of those
 //! has a socket inside; `socket` says what a platform provides. `channel`, `repeats` and `windows` are a client's use of a socket,
-//! and `link/datagrams.rs` chooses between that and the connection. See docs/security.md and journal/datagrams.md.
+//! and `link/datagrams.rs` chooses between that and the connection. See docs/running/security.md and journal/datagrams.md.
 
 mod channel;
 mod direct;

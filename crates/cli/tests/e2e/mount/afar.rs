@@ -15,7 +15,7 @@ fn run(machine: &Machine, script: &str) {
     machine.python_with(&helpers, script);
 }
 
-/// The table in `docs/on-the-mount.md`.
+/// The table in `docs/using/on-the-mount.md`.
 #[test]
 fn each_call_takes_its_number_of_round_trips() {
     run(

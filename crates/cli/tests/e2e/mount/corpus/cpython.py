@@ -1,6 +1,6 @@
 """Runs CPython's own tests of its file modules in a local directory and on a mount, which is the argument.
 
-A test that passes locally must pass on the mount, unless it ends with an error that docs/semantics.md names.
+A test that passes locally must pass on the mount, unless it ends with an error that docs/using/semantics.md names.
 """
 
 import json, os, pwd, re, resource, subprocess, sys, test.support, unittest
@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 MODULES = """bz2 dbm_dumb fcntl file filecmp fileinput fileio genericpath glob gzip io mmap os pathlib posix posixpath
     py_compile shelve shutil stat tarfile tempfile unicode_file unicode_file_functions zipfile zipimport""".split()
 
-# The errors that docs/semantics.md names, by the call that gets them.
+# The errors that docs/using/semantics.md names, by the call that gets them.
 REFUSALS = [
     r"test_copytree_retains_permissions.*\[Errno 13\]",  # It lists a directory that it may not search.
 ]

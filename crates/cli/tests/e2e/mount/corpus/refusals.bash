@@ -1,4 +1,4 @@
-# What docs/semantics.md says a mount refuses. Each program must say so, and leave the file as it was.
+# What docs/using/semantics.md says a mount refuses. Each program must say so, and leave the file as it was.
 python3 -c 'import numpy; numpy.save("a/array.npy", numpy.arange(1000))'
 before=$(cat b/array.npy | md5sum)
 
