@@ -19,6 +19,7 @@ mod dev;
 mod df;
 mod du;
 mod exit;
+mod export;
 mod find;
 mod get;
 mod history;
@@ -90,6 +91,7 @@ enum Command {
     Put(put::Put),
     Import(import::Import),
     Get(get::Get),
+    Export(export::Export),
     Cat(get::Cat),
     Warm(cache::Warm),
     Ls(ls::Ls),
@@ -135,6 +137,7 @@ impl Command {
             Command::Put(command) => block_on(command.run(options)),
             Command::Import(command) => block_on(command.run(options)),
             Command::Get(command) => block_on(command.run(options)),
+            Command::Export(command) => block_on(command.run(options)),
             Command::Ls(command) => block_on(command.run(options)),
             Command::Stat(command) => block_on(command.run(options)),
             Command::Cat(command) => block_on(command.run(options)),

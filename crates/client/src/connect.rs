@@ -57,7 +57,8 @@ impl Settings {
     }
 }
 
-fn user_of_process() -> User {
+/// The user that this process runs as.
+pub fn user_of_process() -> User {
     use rustix::process::{getegid, geteuid, getgroups};
     let groups = getgroups().unwrap_or_default().into_iter().map(|group| group.as_raw()).collect();
     User { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups }

@@ -16,9 +16,10 @@ use tidewater_protocol::{Contents, Entry, File, Kind, Xattrs};
 
 use super::links::{self, FirstCopy, HardLinks};
 use super::losses;
-use super::report::{Outcome, Report};
-use super::source::{Attributes, Source, SourceBytes};
+use super::source::{Source, SourceBytes};
 use super::walk::{Directory, DirectoryCopy, Place, Step};
+use crate::transfer::attributes::Attributes;
+use crate::transfer::report::{Outcome, Report};
 use crate::transfer::{ByteBudget, local_io, upload};
 
 /// A directory is closed to all others until it is filled and gets its own permissions.

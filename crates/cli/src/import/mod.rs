@@ -10,7 +10,6 @@ mod acl;
 mod entries;
 mod links;
 mod losses;
-mod report;
 mod source;
 mod walk;
 
@@ -23,10 +22,10 @@ use tidewater_bench::Part;
 use tidewater_client::{Client, Error, umask};
 
 use self::entries::Importer;
-use self::report::Report;
 use self::walk::Walk;
 use crate::exit::Exit;
 use crate::options::Options;
+use crate::transfer::report::Report;
 use crate::transfer::worse;
 
 /// The most entries that are worked on at once. Each may hold two descriptors. From 100 ms away this
@@ -62,7 +61,7 @@ impl Import {
     pub async fn run(self, options: &Options) -> Result<()> {
         let walk = Walk::new(&self.local, self.part.unwrap_or(Part::WHOLE));
         let walk = walk.with_context(|| self.local.display().to_string())?;
-        let report = Arc::new(Report::new()?);
+        let report = Arc::new(Report::new("imported")?);
         let ended = options.write(async |client| self.import(client, walk, &report).await).await;
         report.print(self.json)?;
         ended?;

@@ -17,9 +17,7 @@ use xattr::FileExt;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::acl;
-
-const SET_UID: u16 = 0o4000;
-const SET_GID: u16 = 0o2000;
+use crate::transfer::attributes::Attributes;
 
 /// The longest that a file's times can stand still: two ticks of the slowest kernel clock, or FAT's two seconds.
 const FINE_TICK: Duration = Duration::from_millis(20);
@@ -36,16 +34,6 @@ pub struct Source {
     /// What a link or a special file holds in place of bytes.
     pub node: Option<NewContents>,
     pub attributes: Attributes,
-}
-
-/// What a copy is to have.
-#[derive(Clone)]
-pub struct Attributes {
-    pub access: Access,
-    pub times: Times,
-    pub xattrs: Xattrs,
-    /// What the original has beyond that, in words.
-    pub not_kept: Vec<String>,
 }
 
 impl Source {
@@ -190,7 +178,7 @@ impl Attributes {
             it.not_kept.push("its holes: they are zeros, which take space".into());
         }
         if !user.is_root() {
-            it.give_to(user, metadata);
+            it.give_to(user, metadata.is_dir());
         }
         Ok(it)
     }
@@ -220,22 +208,6 @@ impl Attributes {
                 .push("its default ACL: new files in it follow their creator's umask".into());
         } else if name != "system.nfs4_acl" {
             self.not_kept.push(format!("the attribute {shown}: only user.* is stored"));
-        }
-    }
-
-    fn give_to(&mut self, user: &User, metadata: &Metadata) {
-        let Access { mode, uid, gid } = &mut self.access;
-        if *uid != user.uid {
-            self.not_kept.push(format!("its owner {uid}: that takes root's rights"));
-            // The new owner must be able to read the copy, as it could the original.
-            let reads = if metadata.is_dir() { 0o500 } else { 0o400 };
-            (*uid, *mode) = (user.uid, *mode & !SET_UID | reads);
-        }
-        if !user.is_in(*gid) {
-            self.not_kept.push(format!("its group {gid}: that takes a member, or root's rights"));
-            // Members of either group may now count as others, or the reverse.
-            let both = *mode >> 3 & *mode & 0o7;
-            (*gid, *mode) = (user.gid, *mode & !(SET_GID | 0o077) | both << 3 | both);
         }
     }
 

@@ -15,7 +15,8 @@ use tokio::sync::SetOnce;
 use tokio::sync::mpsc::Sender;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::source::{Attributes, keep_time_of_access};
+use super::source::keep_time_of_access;
+use crate::transfer::attributes::Attributes;
 
 /// A local directory, shared by the steps that write in its copy. The last of those finishes the copy.
 pub struct Directory {

@@ -18,12 +18,12 @@ use crate::harness::{Cluster, eventually, noise};
 const TWO_REGIONS: &str = "--regions 2 --storage-nodes 3 --shards 8 --rtt 20";
 const ONE_REGION: &str = "--regions 1 --storage-nodes 3 --shards 8";
 
-fn chmod(path: impl AsRef<Path>, mode: u32) {
+pub fn chmod(path: impl AsRef<Path>, mode: u32) {
     fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
 }
 
 /// A tree as people have them: of several owners, with links, odd names and attributes.
-fn make_tree(cluster: &Cluster) -> PathBuf {
+pub fn make_tree(cluster: &Cluster) -> PathBuf {
     let top = cluster.local("tree");
     fs::create_dir_all(top.join("team/closed/empty")).unwrap();
     for (seed, len) in [0, 1, 1024, 1025, 300_000, 4 << 20, (4 << 20) + 1].into_iter().enumerate() {
@@ -48,7 +48,7 @@ fn make_tree(cluster: &Cluster) -> PathBuf {
 
 /// Fails unless `path` has all that `local` has.
 #[track_caller]
-fn assert_same(cluster: &Cluster, local: &Path, path: &str) {
+pub fn assert_same(cluster: &Cluster, local: &Path, path: &str) {
     let client = cluster.client("east");
     for entry in WalkDir::new(local) {
         let entry = entry.unwrap();
@@ -83,7 +83,7 @@ fn assert_same(cluster: &Cluster, local: &Path, path: &str) {
     }
 }
 
-fn counts(report: &Value) -> [u64; 4] {
+pub fn counts(report: &Value) -> [u64; 4] {
     ["copied", "amended", "unchanged", "failed"].map(|name| report[name].as_u64().unwrap())
 }
 

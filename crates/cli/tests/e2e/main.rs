@@ -13,6 +13,7 @@ mod demo;
 mod deployment;
 mod dev;
 mod disk_cache;
+mod export;
 mod finding;
 mod formats;
 mod harness;

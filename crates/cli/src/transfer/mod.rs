@@ -1,4 +1,7 @@
-//! What `put`, `get` and `import` share: a progress bar, and many files at once in bounded memory.
+//! What `put`, `get`, `import` and `export` share: a progress bar, and many files at once in bounded memory.
+
+pub mod attributes;
+pub mod report;
 
 use std::io::{self, Read};
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! What an import shows while it runs, and at its end.
+//! What an import or an export shows while it runs, and at its end.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
@@ -42,7 +42,7 @@ struct Counts {
 struct Loss {
     path: String,
     /// Whether the entry is there, without this.
-    imported: bool,
+    is_there: bool,
     what: String,
 }
 
@@ -50,14 +50,16 @@ pub struct Report {
     /// The losses are lines of JSON in a temporary file, since every one of a billion files may have one.
     state: Mutex<(Counts, BufWriter<File>)>,
     bar: ProgressBar,
+    verb: &'static str,
 }
 
 impl Report {
-    pub fn new() -> Result<Report> {
+    /// The `verb` says what becomes of an entry, as in "imported".
+    pub fn new(verb: &'static str) -> Result<Report> {
         let style = ProgressStyle::with_template("{spinner} {msg}, {bytes_per_sec}")?;
         let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
         let losses = BufWriter::new(tempfile::tempfile()?);
-        Ok(Report { state: Mutex::new((Counts::default(), losses)), bar })
+        Ok(Report { state: Mutex::new((Counts::default(), losses)), bar, verb })
     }
 
     /// Counts the bytes that are read.
@@ -89,14 +91,14 @@ impl Report {
     fn update(
         &self,
         path: &Path,
-        imported: bool,
+        is_there: bool,
         losses: &[String],
         count: impl FnOnce(&mut Counts),
     ) -> Result<()> {
         let (counts, file) = &mut *self.state();
         count(counts);
         for what in losses {
-            let loss = Loss { path: path.display().to_string(), imported, what: what.clone() };
+            let loss = Loss { path: path.display().to_string(), is_there, what: what.clone() };
             writeln!(file, "{}", serde_json::to_string(&loss)?)?;
         }
         Ok(())
@@ -136,14 +138,16 @@ impl Report {
             let counts = serde_json::to_string(counts)?;
             write!(stdout, "{},\"not_kept\":[", counts.trim_end_matches('}'))?;
             for (number, loss) in losses.enumerate() {
-                write!(stdout, "{}\n{}", if number == 0 { "" } else { "," }, loss?)?;
+                let Loss { path, is_there, what } = serde_json::from_str(&loss?)?;
+                let loss = serde_json::json!({"path": path, self.verb: is_there, "what": what});
+                write!(stdout, "{}\n{loss}", if number == 0 { "" } else { "," })?;
             }
             writeln!(stdout, "]}}")?;
         } else {
             for loss in losses {
-                let Loss { path, imported, what } = serde_json::from_str(&loss?)?;
-                let verdict = if imported { "not kept" } else { "not imported" };
-                writeln!(stdout, "{}", output::tame(&format!("{verdict}: {path}: {what}")))?;
+                let Loss { path, is_there, what } = serde_json::from_str(&loss?)?;
+                let verdict = if is_there { "kept" } else { self.verb };
+                writeln!(stdout, "{}", output::tame(&format!("not {verdict}: {path}: {what}")))?;
             }
             writeln!(stdout, "{counts}")?;
         }

@@ -1,0 +1,160 @@
+//! One local entry, held by a descriptor, and the drafts that become entries.
+//!
+//! Root writes into directories that belong to other users, who can swap any name there for a symbolic link. So an entry is
+//! named only from its directory's descriptor, no link is followed, and attributes are set on the descriptor.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, File, Metadata, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Timespec, Timestamps, openat, renameat, unlinkat};
+use rustix::io::Errno;
+
+use crate::transfer::attributes::Attributes;
+
+const NS_PER_S: i64 = 1_000_000_000;
+
+/// A local file, link or directory.
+pub struct Node(pub File);
+
+/// A device and an inode.
+pub type Identity = (u64, u64);
+
+impl Node {
+    /// The entry `name` of this directory, whatever it is. It is not opened to read.
+    pub fn child(&self, name: &OsStr) -> io::Result<Option<Node>> {
+        match openat(&self.0, name, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty()) {
+            Err(Errno::NOENT) => Ok(None),
+            opened => Ok(Some(Node(opened?.into()))),
+        }
+    }
+
+    /// A path that leads to this very entry, for the calls that take no such descriptor.
+    pub fn path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.0.as_raw_fd()).into()
+    }
+
+    pub fn identity(&self) -> io::Result<Identity> {
+        self.0.metadata().map(|it| (it.dev(), it.ino()))
+    }
+
+    pub fn set_mode(&self, mode: u16) -> io::Result<()> {
+        fs::set_permissions(self.path(), Permissions::from_mode(mode.into()))
+    }
+
+    /// Whether it has the `wanted` attributes, apart from the time of access.
+    pub fn has(&self, wanted: &Attributes) -> io::Result<bool> {
+        let (found, access) = (self.0.metadata()?, wanted.access);
+        Ok((found.uid(), found.gid()) == (access.uid, access.gid)
+            && (found.is_symlink() || mode_of(&found) == access.mode)
+            && mtime_ns(&found) == wanted.times.mtime_ns.into()
+            && self.wrong_xattrs(wanted)?.is_empty())
+    }
+
+    /// Gives it the `wanted` attributes, and notes there what the file system cannot keep.
+    /// At no moment is it open to anybody whom both its old and its new permissions shut out.
+    pub fn set(&self, wanted: &mut Attributes) -> io::Result<()> {
+        let (found, access, path) = (self.0.metadata()?, wanted.access, self.path());
+        let wrong_xattrs = self.wrong_xattrs(wanted)?;
+        let changes_hands = (found.uid(), found.gid()) != (access.uid, access.gid);
+        let must_close = changes_hands || !wrong_xattrs.is_empty();
+        if must_close && !found.is_symlink() && mode_of(&found) & !0o100 != 0o600 {
+            self.set_mode(if found.is_dir() { 0o700 } else { 0o600 })?;
+        }
+        for name in wrong_xattrs {
+            let changed = match wanted.xattrs.get(name.as_bytes()) {
+                Some(value) => xattr::set_deref(&path, &name, &value),
+                None => xattr::remove_deref(&path, &name),
+            };
+            if let Err(error) = changed {
+                wanted.not_kept.push(format!("the attribute {}: {error}", name.display()));
+            }
+        }
+        if changes_hands {
+            chown(&path, Some(access.uid), Some(access.gid))?;
+        }
+        if !found.is_symlink() {
+            self.set_mode(access.mode)?;
+        }
+        let time = |ns: i64| Timespec {
+            tv_sec: ns.div_euclid(NS_PER_S),
+            tv_nsec: ns.rem_euclid(NS_PER_S),
+        };
+        let times = Timestamps {
+            last_access: time(wanted.times.atime_ns.unwrap_or(wanted.times.mtime_ns)),
+            last_modification: time(wanted.times.mtime_ns),
+        };
+        Ok(rustix::fs::utimensat(CWD, &path, &times, AtFlags::empty())?)
+    }
+
+    /// The names in `user.*` that are missing, left over or of another value.
+    fn wrong_xattrs(&self, wanted: &Attributes) -> io::Result<Vec<OsString>> {
+        let path = self.path();
+        let found = match xattr::list_deref(&path) {
+            Err(error) if error.kind() == ErrorKind::Unsupported => Vec::new(),
+            names => names?.filter(|it| it.as_bytes().starts_with(b"user.")).collect(),
+        };
+        let left_over = found.into_iter().filter(|it| wanted.xattrs.get(it.as_bytes()).is_none());
+        let differing = wanted.xattrs.names().filter(|name| {
+            let value = xattr::get_deref(&path, OsStr::from_bytes(name)).ok().flatten();
+            value.as_deref() != wanted.xattrs.get(name).as_deref()
+        });
+        Ok(left_over.chain(differing.map(|it| OsStr::from_bytes(&it).into())).collect())
+    }
+}
+
+pub fn mode_of(metadata: &Metadata) -> u16 {
+    metadata.mode() as u16 & 0o7777
+}
+
+pub fn mtime_ns(metadata: &Metadata) -> i128 {
+    i128::from(metadata.mtime()) * i128::from(NS_PER_S) + i128::from(metadata.mtime_nsec())
+}
+
+/// An entry under a temporary name, which is removed unless it gets its own.
+pub struct Draft {
+    directory: Arc<Node>,
+    name: Option<OsString>,
+}
+
+impl Draft {
+    /// Has `make` create the entry, at a free path in `directory`.
+    pub fn new<T>(
+        directory: &Arc<Node>,
+        make: impl FnMut(&Path) -> io::Result<T>,
+    ) -> io::Result<(Draft, T)> {
+        let made =
+            tempfile::Builder::new().prefix(".tidewater-").make_in(directory.path(), make)?;
+        let (made, path) = made.keep()?;
+        Ok((Draft { directory: directory.clone(), name: path.file_name().map(Into::into) }, made))
+    }
+
+    /// What has its name now. That is the draft, unless the directory's owner has swapped it.
+    pub fn open(&self) -> io::Result<Node> {
+        let node = self.name.as_ref().map(|it| self.directory.child(it)).transpose()?;
+        node.flatten().ok_or(ErrorKind::NotFound.into())
+    }
+
+    /// Renames it to `name`, in place of anything but a directory.
+    pub fn persist(mut self, name: &OsStr) -> io::Result<()> {
+        if let Some(own) = &self.name {
+            renameat(&self.directory.0, own, &self.directory.0, name)?;
+        }
+        self.name = None;
+        Ok(())
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        if let Some(name) = &self.name {
+            // The error that has ended the draft is the one to report.
+            _ = unlinkat(&self.directory.0, name, AtFlags::empty());
+        }
+    }
+}
