@@ -20,7 +20,7 @@ use tidewater_bench::{Blueprint, Plan, Workload};
 use tidewater_consensus::first_state_prefix;
 use tidewater_deploy::{NodeConfig, Work};
 use tidewater_kv::{Batch, KvError, MemoryState, State};
-use tidewater_namespace::{Shard, coordinator, shard};
+use tidewater_namespace::{Shard, clear_tally, coordinator, shard};
 use tidewater_protocol::txn::{Effect, Prepare, Settle, Steps};
 use tidewater_protocol::{
     Access, ClusterMap, Contents, CoordinatorEpoch, Date, DateOffset, DirId, Entry, File, FileId,
@@ -203,6 +203,7 @@ impl Loader<'_> {
         if let GroupId::Shard(id) = group {
             let mut state = MemoryState::default();
             self.fill_shard(&mut state, id)?;
+            clear_tally(&mut state);
             take_rows(state)?;
         } else {
             // One state of all its rows would take minutes to fill, and no directory needs another's.

@@ -51,6 +51,7 @@ pub use registry::Registry;
 pub use rules::quotas::{charge, chargeable};
 pub use rules::validate;
 pub use shard::Shard;
+pub use tally::clear_tally;
 
 #[cfg(test)]
 tidewater_formats::test!();

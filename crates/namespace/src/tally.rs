@@ -52,4 +52,9 @@ pub fn before(state: &dyn State, leadership: CoordinatorEpoch) -> Result<u64, Kv
     Ok(if latest < leadership.0 { earlier.wrapping_add(sum) } else { earlier })
 }
 
+/// For a shard that was filled behind the coordinator's back, as a benchmark's are. Its sum would put the tree in doubt for good.
+pub fn clear_tally(state: &mut dyn State) {
+    TALLY.delete(state, &());
+}
+
 pin_tables!(TALLY);
