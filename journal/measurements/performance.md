@@ -3,7 +3,7 @@
 Every run, as it was written up at the time. [docs/performance.md](../../docs/performance.md) has the latest figures.
 
 [The first part](#40000-clients) is the main job from 40,000 independent clients, which **misses its goal of 500,000 calls a second on one machine**. The rest of the page is from a few busy clients, and of older commits.
-[benchmarks.md](../../docs/benchmarks.md) defines the loads and the bounds, and [scaling.md](scaling.md) has separate machines.
+[benchmarks.md](../../workloads/README.md) defines the loads and the bounds, and [scaling.md](scaling.md) has separate machines.
 
 ## 40,000 clients
 

@@ -2,7 +2,7 @@
 
 Every run, as it was written up at the time. [docs/running/scaling.md](../../docs/running/scaling.md) has the latest figures.
 
-The target is 2,000,000 calls a second from 40,000 clients inside the [wait bounds](../../docs/benchmarks.md). **It has not been reached.** By our figures it takes about 180 small
+The target is 2,000,000 calls a second from 40,000 clients inside the [wait bounds](../../workloads/README.md). **It has not been reached.** By our figures it takes about 180 small
 machines, and 72 were the most to be had. In three regions:
 
 - **1,500,000 a second held for two minutes** on 100 million files, 3,900 moves a second among them, but from only 288 clients, whose calls share packets.

@@ -7,7 +7,7 @@
 //! An answer is *wrong* only if no correct cluster could have given it, whatever failed meanwhile.
 //! A call that is refused or gets no answer is an *error*, and what it may have done is allowed for.
 //!
-//! `docs/benchmarks.md` says what each figure means. That meaning must not change, since versions
+//! `workloads/README.md` says what each figure means. That meaning must not change, since versions
 //! are compared by it.
 
 mod arrivals;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::meter::{Tally, Waits, keep_example};
 use crate::{Error, Plan};
 
-/// What a run measured. `docs/benchmarks.md` defines each figure.
+/// What a run measured. `workloads/README.md` defines each figure.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "they are defined there")]
 pub struct Report {
