@@ -49,4 +49,38 @@ The shard that lists a file and its home share nothing secret, and neither do an
 So the fix is a secret in the registry, a token wherever an entry or an extent is redacted, and five checks. The first three would keep the bytes secret, and leave the bug open for the other two.
 One reply that lacked its token would shut a user out of their own old files, and no stored cluster of the tests was made to show that. It needs such a cluster first, and a time when the read path is not being rewritten.
 
-**Test.** `crates/protocol/src/version.rs`.
+## Tokens
+
+The fourth look built the first three checks. **A guessed id now opens no bytes.** The lock and the confirmation of a guess stay open.
+
+A metadata node gives a `user` or `read-only` caller other than root a *token* with each id that was born before the upgrade: in an entry that it has not redacted, in a snapshot's page, and in a page of extents.
+`GetLayout`, the four calls that name a tail, and a save that shares a record or a slice demand it back. It is 56 bits of a keyed hash of the id. It travels inside `Stored` and `Tail`, so the client changed in four places, and no row or log holds one.
+
+**Where the key lives** was the decision. None of the other options was built.
+
+| Option | Against |
+|---|---|
+| One key in the registry, as planned above | A region that is cut off through the upgrade has none. Nor has a node that restarts while the registry's set is down. A registry that is restored from an earlier backup draws a second, which voids the tokens of open files |
+| One key in the map, which nodes store and pass on already | Every client is sent the map, so one path that forgot to strip it would leak the key |
+| Each node signs with its credential | Hundreds of bytes and a signature in each lookup, and an open file would fail when that credential expires |
+| The token is a digest from the layout, which the first node fetches | A `stat` would wait for the file's home |
+| **Each node draws and stores a key of its own, and all gossip the set of keys** | Chosen. The set only grows, so nothing is agreed on and no restore can take a key back. It grows by 16 bytes for each data disk that a metadata node has ever had |
+
+A token of an unknown key gets "retry", since its key may be on its way. It stays unknown only if its node loses its disk before any other has heard from it. A new lookup then gives a good token.
+A save that an old mount has left in its spool has no token. It gets "expired", at which the mount looks whether it was applied. That was read, and not run.
+
+**Cost, by reading.** A host's calls, and all in a cluster that was founded at level 2, send and hash nothing more. `Stored` and `Tail` take 8 more bytes in memory.
+In an upgraded cluster, a user's lookup of an old file that has blocks is answered by the rules and not from the index, with two or three hashes. So is a snapshot's page that has one. New files are not touched once the registry has logged the time of the upgrade.
+
+**What is left,** to a user who has found an old id:
+
+| | Why |
+|---|---|
+| The file's lock | Its secret is a hash of the first id, and an inode does not say when it was born. So the lock's shard would have to demand a token for every file, new ones too |
+| Whether a whole span has exactly the bytes that the user guesses | Only a storage node could refuse that. It takes the keys on all of them, and a token in seven calls of the hottest path. `check --old-ids --rewrite` ends it, and so stays |
+| A version that has ended, and that the user could read at that time | `Locate` takes the id as proof that its caller has had it open |
+| A file whose id was born after the upgrade, though it was saved before | A writer's clock is ahead after an outage, by up to its length. So it takes a save just after an outage, and an upgrade sooner than that length after it |
+
+**Tests.** `maintenance/old_ids.rs` in the simulator has short, long, joined, sliced, linked and appended files, in snapshots and history, through restarts, and a planted bug. `check_as_user` in `e2e/formats.rs` reads, copies, links and changes the files of the three stored clusters as a plain user, by commands and a mount.
+Those have no file of over four spans. So by hand, ec2acdd3 wrote files of 60 MiB, which a user then read, patched, copied, linked and restored, with one held open while all metadata nodes were killed.
+The expected failure is in `crates/protocol/src/version.rs`.

@@ -258,7 +258,7 @@ impl Loader<'_> {
                     let layout = hollow_layout(size, &mut dice);
                     commit(time, Effect::Record(id, layout.clone()))?;
                     let layout = (layout.spans.len() <= MAX_REPEATED_SPANS).then_some(layout);
-                    Contents::Stored(Stored { size, layout })
+                    Contents::Stored(Stored { layout, ..Stored::of_size(size) })
                 };
                 let file = File {
                     id,

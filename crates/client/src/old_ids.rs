@@ -1,6 +1,7 @@
 //! Giving new ids to the bytes that were stored before format level 2.
 //!
-//! A file's id opens its blocks, and releases before the salt showed a plain hash of it to whoever could list the file.
+//! Releases before the salt showed a plain hash of a file's id to whoever could list the file. With no
+//! [token](tidewater_protocol::token) such an id opens no bytes, but storage nodes still confirm a guess at a whole span.
 //! No row says which ids those were, so every id from before the upgrade counts.
 
 use std::ops::Range;

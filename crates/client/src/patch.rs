@@ -90,10 +90,9 @@ impl Base {
             let Some((end, extent)) = extents.get(position) else { return Ok(Vec::new()) };
             let (mut offset, spans) = match (extent, keys[position]) {
                 (_, Some(key)) => client.slice_layout(key).await.map(|it| (it.start, it.spans))?,
-                (Extent::Stored(id, stored), _) => match &stored.layout {
-                    Some(layout) => (0, layout.spans.clone()),
-                    None => (0, client.layout(*id, found.time).await?.spans),
-                },
+                (Extent::Stored(id, stored), _) => {
+                    (0, client.layout_of(*id, stored, found.time).await?.spans)
+                }
                 _ => return Ok(Vec::new()),
             };
             let in_file = spans.iter().filter_map(|span| {
@@ -131,7 +130,7 @@ impl Base {
             (_, Some(last)) => {
                 let slice = Extent::Slice {
                     id,
-                    stored: Stored { size: stored.size, layout: None },
+                    stored: Stored { layout: None, ..*stored },
                     start: extent.start_in_record() + extent.size() - (extent_end - start),
                     len: last - start,
                 };
@@ -335,7 +334,7 @@ impl Patch {
                     *so_far += len
                 }
                 _ => {
-                    let stored = Stored { size, layout: None };
+                    let stored = Stored::of_size(size);
                     extents.push(Extent::Slice { id: file, stored, start, len });
                 }
             }
@@ -376,7 +375,7 @@ mod tests {
     impl File {
         fn whole(size: u64) -> File {
             let ends = (0..=size).step_by(FULL_SPAN as usize).collect();
-            let extents = vec![Extent::Stored(id(0), Stored { size, layout: None })];
+            let extents = vec![Extent::Stored(id(0), Stored::of_size(size))];
             File { extents, records: [(id(0), ends)].into() }
         }
 
@@ -403,7 +402,7 @@ mod tests {
             assert_eq!(contents.size(), parts.last().map(|it| it.0.end));
             self.extents = match contents {
                 NewContents::Patched(_, extents) => extents,
-                _ => vec![Extent::Stored(file, Stored { size, layout: None })],
+                _ => vec![Extent::Stored(file, Stored::of_size(size))],
             };
             for extent in &self.extents {
                 let Some((id, _)) = extent.record() else { continue };
@@ -445,7 +444,7 @@ mod tests {
     #[test]
     fn a_few_extents_too_many_cost_only_a_few() {
         let piece = |at| {
-            let extent = Extent::Stored(id(at), Stored { size: MIB, layout: None });
+            let extent = Extent::Stored(id(at), Stored::of_size(MIB));
             (at * MIB..(at + 1) * MIB, Origin::Shared(extent))
         };
         let mut patch = Patch((0..1010).map(piece).collect());

@@ -5,7 +5,7 @@ use serde::Serialize;
 use tidewater_client::{Client, Error, FileId, FsError, RegionId, Result};
 use tidewater_protocol::block::{BlockId, BlockServiceError, ReadBlock, SpanId};
 use tidewater_protocol::volume::{DiskAt, GetVolumes, Volume};
-use tidewater_protocol::{Contents, Entry, GroupId, Layout, Stored, VolumeId};
+use tidewater_protocol::{Contents, Entry, GroupId, Layout, VolumeId};
 
 use crate::files::{Moment, kind_name};
 use crate::names::{Label, visible};
@@ -63,8 +63,7 @@ pub async fn file(client: &Client, path: &[u8], from: usize) -> Result<File> {
         return Err(Error::FsError(FsError::IsDirectory, found.time));
     };
     let layout = match &file.contents {
-        Contents::Stored(Stored { layout: Some(layout), .. }) => Some(layout.clone()),
-        Contents::Stored(_) => Some(client.layout(file.id, found.time).await?),
+        Contents::Stored(stored) => Some(client.layout_of(file.id, stored, found.time).await?),
         _ => None,
     };
     Ok(File {

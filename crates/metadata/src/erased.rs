@@ -80,7 +80,7 @@ impl BlockSearch<'_> {
         }
         for (file, mut layout) in records {
             if layout.is_none() {
-                let call = GetLayout { file, seen };
+                let call = GetLayout::new(file, seen);
                 layout = self.node.call_leader(file.home().into(), &call).await?.ok();
             }
             if let Some(first) = layout.and_then(|it| it.spans.first().copied())

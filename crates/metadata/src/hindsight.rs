@@ -45,6 +45,11 @@ pub trait PastRead: Query {
         None
     }
 
+    /// The whole entries in its `value`.
+    fn entries(_value: &mut Self::Value) -> &mut [Found] {
+        &mut []
+    }
+
     /// Takes out what opens any other file.
     fn redact_others(_value: &mut Self::Value) {}
 
@@ -61,12 +66,23 @@ impl PastRead for StatDir {
 }
 
 impl PastRead for Lookup {
+    fn entries(found: &mut Found) -> &mut [Found] {
+        std::slice::from_mut(found)
+    }
+
     fn opens<'a>(&'a self, found: &'a Found) -> Option<(&'a Name, &'a Found)> {
         Some((&self.name, found))
     }
 }
 
 impl PastRead for Locate {
+    fn entries(value: &mut Whereabouts) -> &mut [Found] {
+        match value {
+            Whereabouts::Here(found) | Whereabouts::Ended(found, ..) => std::slice::from_mut(found),
+            Whereabouts::Moved(..) => &mut [],
+        }
+    }
+
     fn opens<'a>(&'a self, value: &'a Whereabouts) -> Option<(&'a Name, &'a Found)> {
         match value {
             Whereabouts::Here(found) | Whereabouts::Ended(found, ..) => Some((&self.name, found)),
@@ -102,6 +118,10 @@ impl PastRead for ListRemoved {
 impl PastRead for FindReceipt {}
 
 impl PastRead for ListUnfinished {
+    fn entries(versions: &mut Self::Value) -> &mut [Found] {
+        &mut versions.0
+    }
+
     fn is_of_the_past(&self) -> bool {
         true
     }

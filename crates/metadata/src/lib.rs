@@ -77,6 +77,7 @@ mod succession;
 mod successors;
 mod term_jumps;
 mod tide;
+mod tokens;
 mod transactions;
 mod transition;
 mod upkeep;
@@ -178,6 +179,7 @@ impl MetadataServer {
             gate::routes,
             layouts::routes,
             slices::routes,
+            tokens::routes,
             links::routes,
             steps::routes,
             detour::routes,
@@ -214,6 +216,7 @@ impl MetadataServer {
             env.spawn_owned(reads::IndexFiller::run(node.clone())),
             env.spawn_owned(holds::report(node.clone())),
             env.spawn_owned(revocations::spread(node.clone())),
+            env.spawn_owned(tokens::gossip(node.clone())),
         ];
         if let Some(directory) = config.data_dir {
             tasks.push(env.spawn_owned(node.clone().watch_data_disk(directory)));

@@ -38,6 +38,7 @@ use crate::reserve::Reserve;
 use crate::routing::Leaders;
 use crate::seals::Seals;
 use crate::tide::{MarkPolls, StoredMark, Tide};
+use crate::tokens::TokenKeys;
 use crate::transactions::Requests;
 use crate::transition::Transition;
 use crate::uptime::UnloggedUptime;
@@ -66,6 +67,7 @@ pub struct Node {
     pub index_filler: IndexFiller,
     pub ancestors: AncestorCache,
     pub found_spans: FoundSpans,
+    pub token_keys: TokenKeys,
     pub open_files: OpenFiles,
     pub watches: Watches,
     pub feeds: Arc<Feeds>,
@@ -130,6 +132,7 @@ impl Node {
         let host_config = map::host_config(config, &map, &transition);
         let (peers, tide) = (Peers::new(env.clone()), Tide::load(&StoredMark::new(&disks), shown)?);
         let followed_term_jumps = FollowedTermJumps::load(&*disks.store)?;
+        let token_keys = TokenKeys::load(disks.store.clone())?;
         let (founding, fault) = (config.map.clone(), watch::Sender::new(None));
         let (of_groups, feeds) = (levels.clone(), Arc::<Feeds>::default());
         let of_shards = feeds.clone();
@@ -149,6 +152,7 @@ impl Node {
             index_filler: IndexFiller::new(config.limits.cache_bytes / 5),
             ancestors: AncestorCache::new(config.limits.cache_bytes / 8),
             found_spans: FoundSpans::default(),
+            token_keys,
             open_files: OpenFiles::default(),
             watches: Watches::default(),
             feeds,

@@ -10,7 +10,7 @@ use tidewater_protocol::read::GetExtents;
 use tidewater_protocol::slice::{GetSlice, IsSliceReplicated, SliceKey, SliceLayout};
 use tidewater_protocol::upkeep::AreReplicated;
 use tidewater_protocol::write::{NewContents, Op};
-use tidewater_protocol::{Extent, FileId, FsError, RpcError};
+use tidewater_protocol::{Extent, FileId, FsError, Role, RpcError};
 
 use crate::node::Node;
 
@@ -21,7 +21,14 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, get_slice).on(node, is_replicated);
 }
 
-async fn layout(node: &Node, key: SliceKey) -> Result<Result<SliceLayout, FsError>, RpcError> {
+async fn layout(
+    node: &Node,
+    role: &Role,
+    key: SliceKey,
+) -> Result<Result<SliceLayout, FsError>, RpcError> {
+    if let Err(no) = crate::tokens::check(node, role, key.tail.id, key.tail.token)? {
+        return Ok(Err(no));
+    }
     let read = |files: &Files, state: &dyn State| files.slice(state, key.tail, key.offset);
     node.read_tail(key.tail, true, key.seen, read).await
 }
@@ -31,7 +38,7 @@ async fn get_slice(
     context: Context,
     GetSlice(key): GetSlice,
 ) -> Result<Result<SliceLayout, FsError>, RpcError> {
-    Ok(layout(&node, key).await?.map(|slice| match context.role.node() {
+    Ok(layout(&node, &context.role, key).await?.map(|slice| match context.role.node() {
         Some(_) => slice,
         None => SliceLayout { record: slice.record.alias(), ..slice },
     }))
@@ -43,7 +50,10 @@ async fn is_replicated(
     IsSliceReplicated { key, saved_by, heard_within }: IsSliceReplicated,
 ) -> Result<bool, RpcError> {
     // A version that has been purged has nothing left to lose.
-    let Ok(SliceLayout { record, .. }) = layout(&node, key).await? else { return Ok(true) };
+    let record = match layout(&node, &context.role, key).await? {
+        Ok(slice) => slice.record,
+        Err(no) => return Ok(no != FsError::AccessDenied),
+    };
     let call = AreReplicated {
         shard: record.home(),
         files: vec![record],

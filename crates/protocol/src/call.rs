@@ -159,6 +159,7 @@ methods! {
     150 GetRemovedDir: Meta,
     29 Wave: Meta,
     39 ConfirmMap: Meta,
+    254 ExchangeTokenKeys: Meta,
     147 FindBlocks: Meta,
     191 ReportLeap: Meta,
     227 WantPass: Meta,

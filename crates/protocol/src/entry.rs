@@ -139,12 +139,29 @@ pub enum Contents {
 }
 
 /// What an entry knows of bytes that are on storage nodes.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Eq, Serialize, Deserialize)]
 pub struct Stored {
     /// The length of the file.
     pub size: u64,
     /// The whole layout of a short file. That of a long one is only in its record, at its home.
     pub layout: Option<Layout>,
+    /// For the id of its record.
+    #[serde(default, with = "crate::codec::Unstored::<2850>")]
+    pub token: crate::IdToken,
+}
+
+/// Tokens do not count, since each node issues its own.
+impl PartialEq for Stored {
+    fn eq(&self, other: &Stored) -> bool {
+        self.size == other.size && self.layout == other.layout
+    }
+}
+
+impl Stored {
+    /// So many bytes, with no layout and no token.
+    pub fn of_size(size: u64) -> Stored {
+        Stored { size, layout: None, token: crate::IdToken::NONE }
+    }
 }
 
 /// Where a file's bytes are. It never changes, not even when blocks are rebuilt on other disks.

@@ -59,6 +59,7 @@ pub mod slice;
 pub mod snapshot;
 pub mod successors;
 mod time;
+pub mod token;
 pub mod transition;
 pub mod txn;
 pub mod unfinished;
@@ -94,6 +95,7 @@ pub use redact::{Redact, is_closed_to};
 pub use role::Role;
 pub use shard_sets::ShardSets;
 pub use time::{Time, Timed};
+pub use token::IdToken;
 pub use version::{Branch, Extent, Fork, Inode, InodeNumber, InodeSalt, Tail, Version};
 pub use xattrs::{DIGESTS_XATTR, MAX_XATTR_BYTES, XattrChange, Xattrs, is_s3_xattr, s3_tag};
 

@@ -78,6 +78,8 @@ pub enum Bug {
     PurgeSharedRecord,
     /// A pass overlooks that the owner of a shared record has let go, and no later pass makes up for it, as in release 0.2.
     OverlookShares,
+    /// A user who knows the id of a file from before the upgrade needs no token.
+    TrustOldIds,
     /// An entry remembers only its last few branches, as in release 0.2.
     ForgetBranches,
     /// A long list of pieces is not repeated, as if it took more than a log entry has room for.

@@ -272,15 +272,25 @@ impl RemovedPage {
     }
 }
 
-/// Reads a long file's layout from its record, at its home shard. To know the id is to be allowed.
+/// Reads a long file's layout from its record, at its home shard. To know the id is to be allowed, unless it needs a [token](crate::token).
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetLayout {
     /// The file.
     pub file: FileId,
     /// The time of the answer in which the client found it, or a later one.
     pub seen: Time,
+    /// As it came with the id.
+    #[serde(default, with = "Added::<2852>")]
+    pub token: crate::IdToken,
 }
 call!(GetLayout => Result<Layout, FsError>);
+
+impl GetLayout {
+    /// With no token.
+    pub fn new(file: FileId, seen: Time) -> GetLayout {
+        GetLayout { file, seen, token: crate::IdToken::NONE }
+    }
+}
 
 /// Reads one page of the extents of a tail, at its home shard. The reply begins with the extent that
 /// holds the byte at `offset`, and gives the offset at which each ends.

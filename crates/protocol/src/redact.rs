@@ -119,10 +119,10 @@ impl Found {
             let fork = file.version().fork.filter(|_| may_lock).map_or(0, |it| it.0);
             file.inherited = Some(if may_lock { inode } else { inode.without_secret() });
             file.id = file.id.hidden_from(user, file.access, inode.number());
-            file.contents = Contents::Stored(Stored { size: file.contents.size(), layout: None });
+            file.contents = Contents::Stored(Stored::of_size(file.contents.size()));
             if let Some(tail) = &mut file.tail {
                 (tail.id, tail.key) = (FileId::new(tail.id.home(), Time::ZERO, 0), fork);
-                tail.branch = crate::Branch::default();
+                (tail.branch, tail.token) = Default::default();
             }
             (file.xattrs, file.earlier_branches, file.pieces) = Default::default();
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::codec::Since;
-use crate::{Contents, File, FileId, ShardId, Stored};
+use crate::{Contents, File, FileId, IdToken, ShardId, Stored};
 
 /// The identity of a file across its versions and moves. Its lock is named by this.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -118,7 +118,7 @@ impl Version {
 ///
 /// The entry holds only this, so an append costs the same however many came before. The extents are
 /// rows at the file's home shard, wherever it is moved, and are purged together.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Eq, Serialize, Deserialize)]
 pub struct Tail {
     /// Its id.
     pub id: FileId,
@@ -131,6 +131,17 @@ pub struct Tail {
     pub key: u64,
     /// The branch that this version ends on.
     pub branch: Branch,
+    /// For its id, which follows from the file's if the file was joined.
+    #[serde(default, with = "crate::codec::Unstored::<2851>")]
+    pub token: IdToken,
+}
+
+/// Tokens do not count, since each node issues its own.
+impl PartialEq for Tail {
+    fn eq(&self, other: &Tail) -> bool {
+        let stored = |it: &Tail| (it.id, it.len, it.key, it.branch);
+        stored(self) == stored(other)
+    }
 }
 
 /// A run of a tail's extents that one entry has appended. A tail begins with the default one, its *trunk*.
@@ -232,9 +243,14 @@ impl Tail {
         FileId::derived(extent.home(), time, &((extent, onto, last_key), place.dir.id, &place.name))
     }
 
+    /// One with no token.
+    pub fn new(id: FileId, len: u64, key: u64, branch: Branch) -> Tail {
+        Tail { id, len, key, branch, token: IdToken::NONE }
+    }
+
     /// The first version of the tail of a joined file.
     pub fn joined(id: FileId, len: u64) -> Tail {
-        Tail { id, len, key: id.random(), branch: Branch::default() }
+        Tail::new(id, len, id.random(), Branch::default())
     }
 
     fn fork(self) -> Fork {

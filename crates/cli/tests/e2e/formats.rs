@@ -9,12 +9,14 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use tidewater_client::{Part, XattrChange};
+use tidewater_client::{Client, ClusterFile, Part, XattrChange};
 use tidewater_formats::directory;
-use tidewater_protocol::Entry;
+use tidewater_protocol::block::{ReadBlock, SpanId};
 use tidewater_protocol::format::{DISK_FORMAT, Level, METADATA_FORMAT, WIRE};
+use tidewater_protocol::{Entry, FsError, SpanDigest};
 
-use crate::harness::{Cluster, TIMEOUT, command, eventually, noise, run};
+use crate::attacks::first_block;
+use crate::harness::{Cluster, PROGRAM, TIMEOUT, command, eventually, noise, run};
 
 /// Six storage nodes and one metadata node, which was shut down.
 const ONE_REGION: &str = "one-region.metadata-13.tar.gz";
@@ -163,7 +165,8 @@ fn a_cluster_that_died_of_a_decision_without_a_lock_starts_and_carries_it_out() 
 
 #[test]
 fn three_regions_are_whole_after_an_upgrade_with_a_reboot() {
-    upgrade(THREE_REGIONS, |dir| set_marks(dir, false));
+    let (cluster, _) = &upgrade(THREE_REGIONS, |dir| set_marks(dir, false));
+    check_as_user(cluster);
 }
 
 #[test]
@@ -208,6 +211,7 @@ fn each_release_has_three_regions_that_are_whole_after_an_upgrade() {
         if cluster.local("spool").exists() {
             check_spool(cluster);
         }
+        check_as_user(cluster);
     }
 }
 
@@ -227,11 +231,60 @@ fn an_upgrade_waits_for_no_region_and_one_that_is_away_keeps_its_old_tree() {
         compare(&cluster, "--region north get -r /files/moved", "now/moved");
         compare(&cluster, "--region north get -r /.snapshots/kept", "snapshot");
         cluster.fails("--region north stat /new-link", 1, "");
+        cluster.ok("issue tw user:1000:1000 user.toml");
+        compare(&cluster, "--cluster user.toml --region north get -r /.snapshots/kept", "snapshot");
 
         cluster.ok("dev heal tw");
         cluster.ok("--region north sync");
         compare(&cluster, "--region north get -r /files", "now");
     }
+}
+
+/// A plain user needs a token for each old id (bug 2850), and must get one however it comes to a file.
+fn check_as_user(cluster: &Cluster) {
+    cluster.ok("issue tw user:1000:1000 user.toml");
+    let date = fs::read_to_string(cluster.local("expected/date")).unwrap();
+    for region in REGIONS {
+        let get = format!("--cluster user.toml --region {region} get -r");
+        compare(cluster, &format!("{get} /files/east"), "now/east");
+        compare(cluster, &format!("{get} --at {date} /files"), "earlier");
+    }
+    let own = "/files /files/east /files/log /files/east/200000 /files/east/2500000";
+    cluster.ok(&format!("chown 1000:1000 {own}"));
+    let script = r#"
+        set -e; mkdir -p own; mkfifo ready
+        "$0" --cluster user.toml mount own > ready & trap "kill $!; wait" EXIT
+        read -r line < ready
+        [ ! -e expected/snapshot ] || diff -r own/.snapshots/kept expected/snapshot
+        for name in log east/200000 east/2500000; do
+            path=files/$name; cp expected/now/$name wanted
+            cmp own/$path wanted
+            "$0" --cluster user.toml cp /$path /$path.copy; cmp own/$path.copy wanted
+            ln own/$path own/$path.link; cmp own/$path.link wanted; rm own/$path.link
+            for file in own/$path wanted; do echo more >> $file; truncate -s +1M $file; done
+            "$0" --cluster user.toml cat /$path | cmp - wanted
+        done
+    "#;
+    let mut bash = Command::new("bash");
+    bash.args(["-c", script, PROGRAM]).current_dir(cluster.local(""));
+    let ended = run(bash, &[]);
+    assert_eq!(ended.code, Some(0), "{}", ended.stderr);
+
+    // The id alone opens neither the layout nor a block, whose name has its span's digest.
+    let (root, path) = (cluster.client("east"), "/files/east/5000");
+    let user = ClusterFile::load(&cluster.local("user.toml")).unwrap();
+    cluster.block_on(async {
+        let user = Client::from_file(&user, Some("east"), TIMEOUT).await.unwrap();
+        let (block, at) = first_block(&root, path).await;
+        let layout = user.layout(block.span.file, root.seen()).await;
+        assert!(layout.is_err_and(|it| it.is(FsError::AccessDenied)));
+        let node = user.peers().node(at.node, &user.map().nodes[&at.node].address);
+        for (digest, opens) in [(block.span.digest, true), (SpanDigest::default(), false)] {
+            let span = SpanId { digest, ..block.span };
+            let call = ReadBlock { disk: at.disk, block: span.block(0), pages: span.pages() };
+            assert_eq!(node.call(&call).await.unwrap().is_ok(), opens);
+        }
+    });
 }
 
 /// The next mount saves what `leave_a_spool` has left, and none of it twice.

@@ -30,7 +30,7 @@ impl Body {
     pub async fn stored(client: &Client, file: FileId, stored: Stored, seen: Time) -> Result<Body> {
         let layout = match stored.layout {
             Some(layout) => layout,
-            None => client.layout(file, seen).await?,
+            None => client.layout_of(file, &stored, seen).await?,
         };
         let file = StoredFile { client: client.clone(), id: file, layout, slice: None };
         Ok(Body::Stored(Download::new(file, stored.size)?, seen))

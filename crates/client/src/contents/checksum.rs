@@ -80,7 +80,10 @@ impl Checksum {
     ) -> Result<bool> {
         Ok(match &stored.layout {
             Some(layout) => self.add(layout.crc, stored.size),
-            None => self.may_ask() && self.add(client.layout(id, seen).await?.crc, stored.size),
+            None => {
+                self.may_ask()
+                    && self.add(client.layout_of(id, stored, seen).await?.crc, stored.size)
+            }
         })
     }
 

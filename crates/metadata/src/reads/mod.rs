@@ -30,6 +30,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::ancestry::checked_user;
 use crate::hindsight::PastRead;
 use crate::node::{MAX_FETCHES_PER_READ, Node};
+use crate::tokens::{self, Tokens};
 pub use index::{IndexFiller, ShardIndex};
 pub use port::PortReads;
 pub use rules::Present;
@@ -152,14 +153,14 @@ impl Node {
                     (read.reading, polled) =
                         self.step_detached(query.clone(), read.reading, copy).await?;
                     step = match polled {
-                        Polled::Ready(answer) => conclude(role, query, answer)?,
+                        Polled::Ready(answer) => conclude(self, role, query, answer)?,
                         _ => Step::NotYet(Obstacle::Paused),
                     };
                     continue;
                 }
                 Obstacle::OfThePast(mut answer) => {
                     self.apply_hindsight(context, query, &mut answer).await?;
-                    return release(role, query, answer);
+                    return release(self, role, query, answer);
                 }
             }
             step = read.step(self, role, query)?;
@@ -186,11 +187,16 @@ impl Node {
 
     async fn get_layout(
         self: Arc<Self>,
-        _: Context,
+        context: Context,
         call: GetLayout,
     ) -> Result<Result<Layout, FsError>, RpcError> {
-        let GetLayout { file, seen } = call;
-        self.read_immutable(file.home(), seen, |files, state| files.layout(state, file)).await
+        let GetLayout { file, seen, token } = call;
+        let read = |files: &Files, state: &dyn State| files.layout(state, file);
+        // A reader asks with no token whether its file has been purged.
+        match self.read_immutable(file.home(), seen, read).await? {
+            Ok(layout) => Ok(tokens::check(&self, &context.role, file, token)?.map(|()| layout)),
+            Err(no) => Ok(Err(no)),
+        }
     }
 
     async fn get_extents(
@@ -199,11 +205,17 @@ impl Node {
         call: GetExtents,
     ) -> Result<Result<Vec<(u64, Extent)>, FsError>, RpcError> {
         let GetExtents { tail, offset, seen } = call;
+        if let Err(no) = tokens::check(&self, &context.role, tail.id, tail.token)? {
+            return Ok(Err(no));
+        }
         let needs_key = !matches!(*context.role, Role::Meta(_));
         let read = |files: &Files, state: &dyn State| files.extents(state, tail, offset);
         let mut page = self.read_tail(tail, needs_key, seen, read).await?;
         if needs_key {
             page.iter_mut().flatten().for_each(|(_, extent)| extent.hide_record());
+        }
+        if let Some(tokens) = Tokens::of(&self, &context.role) {
+            page.iter_mut().flatten().try_for_each(|(_, extent)| tokens.stamp_extent(extent))?;
         }
         Ok(page)
     }
@@ -236,9 +248,12 @@ impl Node {
 
     async fn get_tail_at(
         self: Arc<Self>,
-        _: Context,
+        context: Context,
         GetTailAt { tail, time, max_len, seen }: GetTailAt,
     ) -> Result<Result<Option<Tail>, FsError>, RpcError> {
+        if let Err(no) = tokens::check(&self, &context.role, tail.id, tail.token)? {
+            return Ok(Err(no));
+        }
         let home = tail.id.home();
         if !self.shards.contains(home) {
             return Ok(Err(FsError::NotFound));
@@ -253,7 +268,7 @@ impl Node {
                     true => Some(it.files().tail_at(state, shortened, time.min(seen))?),
                 })
             });
-        earlier.await
+        Ok(earlier.await?.map(|earlier| earlier.map(|it| Tail { token: tail.token, ..it })))
     }
 
     async fn last_known_lock(

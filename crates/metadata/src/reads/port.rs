@@ -288,10 +288,14 @@ impl PortReads {
     /// A layout never changes, so only its absence needs the replica to be up to date.
     fn poll_layout(
         &mut self,
-        &GetLayout { file, .. }: &GetLayout,
+        role: &Role,
+        &GetLayout { file, token, .. }: &GetLayout,
         waited: Duration,
         reply: Reply<'_>,
     ) -> Progress {
+        if crate::tokens::check(&self.node, role, file, token) != Ok(Ok(())) {
+            return Progress::LeftToHandler;
+        }
         match self.node.try_read(file.home(), |it, state, _| it.files().layout(state, file)) {
             Ok(Some(Ok(Some(layout)))) => reply.send(&Ok::<_, FsError>(layout)),
             Ok(None) => self.look_again(waited, CONFIRMING_TIMEOUT),
@@ -404,7 +408,7 @@ impl FastPath for PortReads {
             PortCall::DeadEnd(way) => {
                 Ok(reply.send(&Walked::<()> { dirs: way.dirs.clone(), answer: None }))
             }
-            PortCall::Layout(call) => Ok(self.poll_layout(call, waited, reply)),
+            PortCall::Layout(call) => Ok(self.poll_layout(role, call, waited, reply)),
             PortCall::Untraced(method, message) => {
                 match self.begin(role, *method, message, None)? {
                     Some(PortCall::Untraced(..)) => Ok(self.look_again(waited, CONFIRMING_TIMEOUT)),

@@ -13,6 +13,7 @@ use crate::ancestry::checked_user_of;
 use crate::hindsight::PastRead;
 use crate::machine::Group;
 use crate::node::{Node, permit};
+use crate::tokens::Tokens;
 
 /// A path that is in steady use is dated anew sooner than this, and is not worth a second look.
 const SUSPECT_PATH_AGE: Duration = Duration::from_secs(2);
@@ -152,7 +153,7 @@ impl<Q: PastRead> Read<Q> {
         let reading = &mut self.reading;
         let poll = |it: &_, state: &dyn State, now| Ok((reading.poll(query, it, state, now)?, now));
         Ok(Step::NotYet(match self.waits.read(node, self.shard, poll)? {
-            Ok((Polled::Ready(answer), _)) => return conclude(role, query, answer),
+            Ok((Polled::Ready(answer), _)) => return conclude(node, role, query, answer),
             Ok((Polled::Blocked, now)) => Obstacle::Blocked(now),
             Ok((Polled::Paused, _)) => Obstacle::Paused,
             Ok((Polled::Detached(copy), _)) => Obstacle::Slow(copy),
@@ -175,6 +176,7 @@ impl<Q: PastRead> Read<Q> {
 
 /// The step that follows the shard's `answer`.
 pub(super) fn conclude<Q: PastRead>(
+    node: &Node,
     role: &Role,
     query: &Q,
     mut answer: Answer<Q::Value>,
@@ -184,12 +186,26 @@ pub(super) fn conclude<Q: PastRead>(
             || answer.value.as_mut().is_ok_and(|value| query.ended(value).is_some()));
     match needs_hindsight {
         true => Ok(Step::NotYet(Obstacle::OfThePast(answer))),
-        false => release(role, query, answer).map(Step::Ready),
+        false => release(node, role, query, answer).map(Step::Ready),
     }
 }
 
 /// What the holder of `role` is told of `answer`.
 pub(super) fn release<Q: PastRead>(
+    node: &Node,
+    role: &Role,
+    query: &Q,
+    answer: Answer<Q::Value>,
+) -> Result<Answer<Q::Value>, RpcError> {
+    let mut answer = redacted(role, query, answer)?;
+    if let (Some(tokens), Ok(value)) = (Tokens::of(node, role), &mut answer.value) {
+        Q::entries(value).iter_mut().try_for_each(|found| tokens.stamp(found))?;
+    }
+    Ok(answer)
+}
+
+/// The same, but for its tokens.
+pub(super) fn redacted<Q: PastRead>(
     role: &Role,
     query: &Q,
     mut answer: Answer<Q::Value>,

@@ -142,7 +142,7 @@ async fn is_whole(node: &Node, Timed { time: seen, value: file }: &Timed<File>) 
         next = tail.goes_on_at(&page);
     }
     match file.whole_record() {
-        Some(file) => node.insist(home, &GetLayout { file, seen }).await.is_ok(),
+        Some(file) => node.insist(home, &GetLayout::new(file, seen)).await.is_ok(),
         None => true,
     }
 }

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use super::catalog::GetSnapshot;
 use crate::node::Node;
+use crate::tokens::{self, Tokens};
 
 /// For how long a node answers for a snapshot before it looks whether that has been deleted. A guess:
 /// the catalog then gets four requests a second from a node, however many clients that node has.
@@ -43,7 +44,7 @@ struct PageServer {
 
 struct CachedPage {
     page: Page,
-    /// Whether every user may know all that is on it, so that it need not be decoded for each.
+    /// Whether every user may know all that is on it and needs no token, so that it need not be decoded for each.
     is_public: bool,
 }
 
@@ -89,7 +90,14 @@ impl PageServer {
             match (&cached.page, context.role.user().filter(|_| !cached.is_public)) {
                 (Page::Index(index), _) => next = manifest::child_for(index, &key),
                 (Page::Leaf(leaf), None) => return Ok(Ok(leaf.clone())),
-                (Page::Leaf(leaf), Some(user)) => return Ok(shown_to(user, leaf, &key)),
+                (Page::Leaf(leaf), Some(user)) => {
+                    let mut shown = shown_to(user, leaf, &key);
+                    if let Some(tokens) = Tokens::of(&self.node, &context.role) {
+                        let mut entries = shown.iter_mut().flatten().flat_map(|it| &mut it.entries);
+                        entries.try_for_each(|(_, found)| tokens.stamp(found))?;
+                    }
+                    return Ok(shown.map(|it| codec::encode_message(&it)));
+                }
             }
         }
         Ok(Err(FsError::NotFound))
@@ -122,9 +130,13 @@ impl PageServer {
         };
         let shard = manifest::shard_of(self.node.shards, id, number);
         let page = self.ask(shard, &ReadManifest(id, number, published)).await?;
+        let upgraded_at = tokens::upgraded_at(&self.node);
+        let is_plain = |it: &Stretch| {
+            it.is_public() && !it.entries.iter().any(|(_, it)| tokens::has_old_id(it, upgraded_at))
+        };
         let cached = page.map(|page| {
             let is_public = matches!(&page, Page::Leaf(leaf)
-                if stretches(leaf).is_ok_and(|all| all.iter().all(Stretch::is_public)));
+                if stretches(leaf).is_ok_and(|all| all.iter().all(is_plain)));
             Arc::new(CachedPage { page, is_public })
         });
         Ok(cached.inspect(|it| drop(vacancy.insert(it.clone()))))
@@ -159,9 +171,9 @@ fn stretches(leaf: &[u8]) -> Result<Vec<Stretch>, FsError> {
 }
 
 /// What `user` may know of a leaf, having asked about `key`.
-fn shown_to(user: &User, leaf: &[u8], (dir, position): &Key) -> Result<Bytes, FsError> {
+fn shown_to(user: &User, leaf: &[u8], (dir, position): &Key) -> Result<Vec<Stretch>, FsError> {
     let shown = stretches(leaf)?.into_iter().filter_map(|it| it.shown_to(user, *dir, position));
     let shown: Vec<_> = shown.collect();
     let is_answered = shown.iter().any(|stretch| stretch.covers(*dir, position));
-    is_answered.then(|| codec::encode(&shown).into()).ok_or(FsError::AccessDenied)
+    is_answered.then_some(shown).ok_or(FsError::AccessDenied)
 }

@@ -30,6 +30,9 @@ pub async fn validate(
     if let Err(no) = tidewater_namespace::validate(request, &node.map.read()) {
         return Ok(Err(no));
     }
+    if let Err(no) = crate::tokens::check_join(node, &context.role, request)? {
+        return Ok(Err(no));
+    }
     let group = request.group(node.shards);
     let _pass =
         match Entrant::of(request, group, node.now()).filter(|_| context.role.node().is_none()) {

@@ -312,7 +312,7 @@ impl OpContext<'_> {
                 _ => None,
             };
             let len = moved.as_ref().map_or(0, Extent::size);
-            let tail = Tail { id: drawn, len, key, branch: Branch::default() };
+            let tail = Tail::new(drawn, len, key, Branch::default());
             effects.push(Effect::BeginTail(old.id, tail, moved));
             tail
         });
@@ -351,6 +351,7 @@ impl OpContext<'_> {
             NewContents::Stored(layout) => Contents::Stored(Stored {
                 size: layout.size(),
                 layout: (layout.spans.len() <= MAX_REPEATED_SPANS).then_some(layout),
+                token: Default::default(),
             }),
             NewContents::Joined(_) | NewContents::Patched(..) => {
                 Contents::Inline { bytes: Bytes::new(), crc: 0 }

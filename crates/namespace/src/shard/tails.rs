@@ -77,7 +77,7 @@ pub fn extend_shared(state: &mut dyn State, tail: Tail, extent: Extent) {
 }
 
 fn add(state: &mut dyn State, time: Time, tail: Tail, extent: Extent, is_shared: bool) {
-    let Tail { id, len, key, branch } = tail;
+    let Tail { id, len, key, branch, .. } = tail;
     let room = len - branch.start;
     assert!((room.min(1)..=room).contains(&extent.size()), "an extent is a part of its branch");
     EXTENTS.put(state, &(id, branch.id, len), &Appended { extent, key, time, branch, is_shared });
@@ -88,7 +88,7 @@ fn add(state: &mut dyn State, time: Time, tail: Tail, extent: Extent, is_shared:
 pub fn keep_listed(state: &mut dyn State, tail: Tail, earlier: &[Branch]) -> Result<(), KvError> {
     let empty = || Extent::Inline { bytes: Bytes::new(), crc: 0 };
     if EXTENTS.get(state, &(tail.id, tail.branch.id, tail.len))?.is_none() {
-        let Tail { id, len, key, branch } = tail;
+        let Tail { id, len, key, branch, .. } = tail;
         let row = Appended { extent: empty(), key, time: Time::ZERO, branch, is_shared: false };
         EXTENTS.put(state, &(id, branch.id, len), &row);
     }
@@ -177,7 +177,7 @@ fn last_on(
         };
         match after(state, id, branch, offset).find(|row| !is_empty(row)).transpose()? {
             Some((len, row)) if row.time <= time && len <= max_len => {
-                let value = Tail { id, len, key: row.key, branch: row.branch };
+                let value = Tail::new(id, len, row.key, row.branch);
                 (found, lengths.start) = (Some(Timed { time: row.time, value }), len);
             }
             _ => lengths.end = offset,

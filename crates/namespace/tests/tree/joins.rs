@@ -11,8 +11,7 @@ use crate::world::*;
 const SIZE: u64 = 5000;
 
 fn join_sized(dir: DirId, name: &str, number: u64, parts: &[u64], size: u64) -> Op {
-    let extents =
-        parts.iter().map(|&part| Extent::Stored(file(part), Stored { size, layout: None }));
+    let extents = parts.iter().map(|&part| Extent::Stored(file(part), Stored::of_size(size)));
     let file = NewFile::new(file(number), NewContents::Joined(extents.collect()));
     Op::Save { at: at(dir, name), file, onto: Onto::Nothing }
 }
@@ -95,7 +94,7 @@ fn patch(dir: DirId, extents: Vec<Extent>) -> Op {
 }
 
 fn slice(number: u64, size: u64, start: u64, len: u64) -> Extent {
-    Extent::Slice { id: file(number), stored: Stored { size, layout: None }, start, len }
+    Extent::Slice { id: file(number), stored: Stored::of_size(size), start, len }
 }
 
 #[test]

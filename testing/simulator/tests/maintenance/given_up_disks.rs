@@ -50,7 +50,7 @@ pub async fn first_span(admin: &Client, path: &str) -> Result<(SpanId, Vec<DiskA
     let Entry::File(file) = admin.lookup(path).await.map_err(violation)?.value.entry else {
         return Err(violation(path));
     };
-    let call = GetLayout { file: file.id, seen: admin.seen() };
+    let call = GetLayout::new(file.id, admin.seen());
     let layout = admin.call_replica(file.id.home().into(), &call).await.map_err(violation)?;
     let (span, region) = (layout.map_err(violation)?.spans[0], admin.region());
     let call = GetVolumes { region, around: span.volume };

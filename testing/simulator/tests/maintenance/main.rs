@@ -23,6 +23,7 @@ mod long_walks;
 mod lost_records;
 mod mirrors;
 mod narrow_links;
+mod old_ids;
 mod open_files;
 mod passes;
 mod patches;

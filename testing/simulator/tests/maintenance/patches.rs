@@ -107,8 +107,7 @@ fn the_reader_of_a_version_can_get_no_span_that_was_overwritten_even_if_she_gues
         put(east, &whole).await;
         let (record, seen) = (file_at(east, "/f").await.id, east.seen());
         let home = GroupId::from(record.home());
-        let old =
-            east.call_replica(home, &GetLayout { file: record, seen }).await.unwrap().unwrap();
+        let old = east.call_replica(home, &GetLayout::new(record, seen)).await.unwrap().unwrap();
         whole[SPAN as usize + 5] ^= 1;
         patch(shelf, (EAST, "/f"), &whole, SPAN + 5..SPAN + 6).await.close().await.unwrap();
 
@@ -128,7 +127,7 @@ fn the_reader_of_a_version_can_get_no_span_that_was_overwritten_even_if_she_gues
         assert!(
             !told.contains(&record.to_string()) && !told.contains(&format!("{:?}", old.spans[1]))
         );
-        let layout = mallory.call_replica(home, &GetLayout { file: slice.record, seen }).await;
+        let layout = mallory.call_replica(home, &GetLayout::new(slice.record, seen)).await;
         assert_eq!(layout, Ok(Err(FsError::NotFound)));
 
         let forged = SliceKey { tail: Tail { key: tail.key ^ 1, ..tail }, ..key };

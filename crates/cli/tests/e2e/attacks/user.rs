@@ -100,7 +100,7 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
                 let by_path = ByPath { names: vec![Name::new("a").unwrap()], read };
                 for answer in [by_id, mallory.ask(&by_path).await.unwrap().answer.unwrap()] {
                     let file = file_in(answer.value.unwrap());
-                    assert_eq!(file.contents, Contents::Stored(Stored { size, layout: None }));
+                    assert_eq!(file.contents, Contents::Stored(Stored::of_size(size)));
                     told.push(file.id);
                 }
             }
@@ -125,7 +125,7 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
             assert!(told.iter().all(|told| ids.iter().all(|id| id.random() != told.random())));
 
             let (file, seen) = (told[0], mallory.client.seen());
-            assert_eq!(mallory.ask(&GetLayout { file, seen }).await, Ok(Err(FsError::NotFound)));
+            assert_eq!(mallory.ask(&GetLayout::new(file, seen)).await, Ok(Err(FsError::NotFound)));
             let block = SpanId { file, ..block.span }.block(0);
             let read = ReadBlock { disk: at.disk, block, pages: 0..1 };
             assert_eq!(holder.call(&read).await, Ok(Err(BlockServiceError::Missing)));

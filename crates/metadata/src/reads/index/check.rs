@@ -7,7 +7,7 @@ use tidewater_protocol::read::Answer;
 use tidewater_protocol::{Role, Timed, codec};
 
 use super::{Hit, Indexed};
-use crate::reads::rules::release;
+use crate::reads::rules::redacted;
 
 /// Panics unless `poll`, which steps the read by the rules, comes to the same bytes.
 pub fn against_the_rules<Q: Indexed>(
@@ -20,7 +20,7 @@ pub fn against_the_rules<Q: Indexed>(
     // A disk that fails leaves nothing to compare with.
     let Ok(polled) = poll(&Uncached(state)) else { return };
     let answer = match polled {
-        Polled::Ready(answer) => release(role, query, answer).ok(),
+        Polled::Ready(answer) => redacted(role, query, answer).ok(),
         _ => None,
     };
     let owed = answer.map(|it| (it.time, codec::encode_message(&it.value)));

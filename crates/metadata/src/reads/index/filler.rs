@@ -106,12 +106,13 @@ impl IndexFiller {
 
     /// Returns how many entries it has read. No write can come between that and the insertion, since the shard is locked.
     async fn fill(&self, node: &Node, dir: DirId) -> u32 {
+        let upgraded_at = crate::tokens::upgraded_at(node);
         let fill = |machine: &Machine, state: &dyn State, _| {
             if machine.index.directories.read().contains_key(&dir) {
                 return Ok(0);
             }
             let Some(whole) = WholeDirectory::read(state, dir, MAX_ENTRIES)? else { return Ok(0) };
-            let flat = FlatDirectory::new(&whole, self.total_bytes.clone());
+            let flat = FlatDirectory::new(&whole, upgraded_at, self.total_bytes.clone());
             // One directory must not push out all others.
             if flat.size_bytes() <= self.budget_bytes / 4 {
                 machine.index.insert(dir, flat);

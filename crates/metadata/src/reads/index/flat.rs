@@ -103,7 +103,11 @@ fn opens(user: &User) -> impl Fn(&Access) -> bool {
 
 impl FlatDirectory {
     /// It counts in `total_bytes` until it is dropped.
-    pub fn new(whole: &WholeDirectory, total_bytes: Arc<AtomicUsize>) -> FlatDirectory {
+    pub fn new(
+        whole: &WholeDirectory,
+        upgraded_at: Option<Time>,
+        total_bytes: Arc<AtomicUsize>,
+    ) -> FlatDirectory {
         let WholeDirectory { directory, entries, since } = whole;
         assert!(entries.len() as u64 <= MAX_ENTRIES, "offsets would overflow");
         let cells = (entries.len() * 3 / 2 + 1).next_power_of_two();
@@ -113,7 +117,8 @@ impl FlatDirectory {
             let guard = guard_of(found, &mut guards);
             has_all_guards &= guard != CLOSED;
             let has_pieces = matches!(&found.entry, Entry::File(file) if file.pieces.is_some());
-            add_entry(&mut bytes, mask, name, if has_pieces { CLOSED } else { guard }, found);
+            let differs = has_pieces || crate::tokens::has_old_id(found, upgraded_at);
+            add_entry(&mut bytes, mask, name, if differs { CLOSED } else { guard }, found);
         }
         let first = entries.iter().take(List::MAX_LIMIT as usize);
         let first = Vec::from_iter(first.map(|(name, found)| (name.clone(), Listed::from(found))));

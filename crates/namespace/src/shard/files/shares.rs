@@ -149,7 +149,7 @@ fn extent_of(state: &dyn State, tail: FileId, piece: Piece) -> Result<Option<Ext
         if id.born() > piece.born {
             break;
         } else if Piece::check(tail, id) == piece.check {
-            let stored = Stored { size: record.layout.size(), layout: None };
+            let stored = Stored::of_size(record.layout.size());
             return Ok(Some(match piece.start {
                 Some(start) => Extent::Slice { id, stored, start, len: piece.len },
                 None => Extent::Stored(id, stored),
