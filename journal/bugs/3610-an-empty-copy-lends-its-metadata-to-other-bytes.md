@@ -18,7 +18,7 @@ Every span and extent has a CRC already, so `Client::crc32c` combines those and 
 
 **Cost.** A copy or link with metadata takes one more read of metadata for each `HEAD` or `GET` if it is long or joined, and 32 at most. So does each such part at a completion.
 
-**What remains.** Only the length is compared if the object was put before this release or copied from ranges of others, or if either file has too many pieces for those 32 reads.
+**What remains.** Only the length is compared if the object was put before this release ([4503](4503-other-bytes-get-the-metadata-of-a-range-copy.md)), or if either file has too many pieces for those 32 reads.
 `rsync -X --inplace` onto an existing copy writes the bytes and does not set attributes that it found equal, so the file loses its metadata as after any write. It did so before.
 
 **Tests.** Both scripts of 3610. The second tries four kinds of object, with the attributes before and after the bytes, and through `cp -a`, `rsync`, `import` and a link.
