@@ -51,7 +51,7 @@ One reply that lacked its token would shut a user out of their own old files, an
 
 ## Tokens
 
-The fourth look built the first three checks. **A guessed id now opens no bytes.** The lock and the confirmation of a guess stay open.
+The fourth look built the first three checks. **A guessed id now opens no bytes of a file that was always closed to its user,** but for the last row of the table below. The lock and the confirmation of a guess stay open.
 
 A metadata node gives a `user` or `read-only` caller other than root a *token* with each id that was born before the upgrade: in an entry that it has not redacted, in a snapshot's page, and in a page of extents.
 `GetLayout`, the four calls that name a tail, and a save that shares a record or a slice demand it back. It is 56 bits of a keyed hash of the id. It travels inside `Stored` and `Tail`, so the client changed in four places, and no row or log holds one.
@@ -78,8 +78,8 @@ In an upgraded cluster, a user's lookup of an old file that has blocks is answer
 |---|---|
 | The file's lock | Its secret is a hash of the first id, and an inode does not say when it was born. So the lock's shard would have to demand a token for every file, new ones too |
 | Whether a whole span has exactly the bytes that the user guesses | Only a storage node could refuse that. It takes the keys on all of them, and a token in seven calls of the hottest path. `check --old-ids --rewrite` ends it, and so stays |
-| A version that has ended, and that the user could read at that time | `Locate` takes the id as proof that its caller has had it open |
-| A file whose id was born after the upgrade, though it was saved before | A writer's clock is ahead after an outage, by up to its length. So it takes a save just after an outage, and an upgrade sooner than that length after it |
+| A version that has ended, and that the user could read at that time | `Locate` takes the id as proof that its caller has had it open. A file in its entry has no token, and to doubt the id would cut off a reader who does have it open |
+| A file whose id was born after the upgrade, though it was saved before | A writer's clock is ahead after an outage, by up to its length. So it takes a save just after an outage, and an upgrade sooner than that length after it. Such files are few, and one of *n* takes 2^64 / *n* hashes |
 
 **Tests.** `maintenance/old_ids.rs` in the simulator has short, long, joined, sliced, linked and appended files, in snapshots and history, through restarts, and a planted bug. `check_as_user` in `e2e/formats.rs` reads, copies, links and changes the files of the three stored clusters as a plain user, by commands and a mount.
 Those have no file of over four spans. So by hand, ec2acdd3 wrote files of 60 MiB, which a user then read, patched, copied, linked and restored, with one held open while all metadata nodes were killed.

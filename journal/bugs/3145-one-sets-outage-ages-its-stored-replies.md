@@ -6,6 +6,15 @@
 
 **Cause.** Both age by cluster time, which the other set keeps going.
 
-**Open.** No fix has been built. A request's age is judged by its client, the coordinator and the shard, so all three would have to discount the same outage.
+**Decision.** It is a [limit](../../docs/limits.md). A stored reply lasts ten minutes, so a client that is itself cut off for that long gets the same "unknown". That is true and loud, and a mount finds such a save in its file.
 
-**Test.** `the_outcome_of_a_write_does_not_expire_while_its_set_is_down` is expected to fail.
+A shard gives any reply that it still has, however old, so only the pruning would have to wait. None of these was built:
+
+| Option | Against |
+|---|---|
+| A shard discounts gaps in its log, as for leases | An idle shard has such gaps too, so every shard with a stored reply would have to log ticks |
+| A new leader prunes no reply for ten minutes | Each election doubles the replies that are kept, and a group whose leader keeps changing never drops any |
+
+Neither helps the uploads, nor the client that was cut off.
+
+**Test.** `a_write_whose_set_was_down_for_long_ends_as_unknown_and_is_found_in_its_file`.

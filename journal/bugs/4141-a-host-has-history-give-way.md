@@ -48,6 +48,20 @@ The new tests were not run without the change, no script was run, and the format
 **Wrong guess.** We meant to store "spared" as a version that shares all its bytes with the next, which needs no new field. But a restore in place hands that discount to the version that it replaces,
 so a loop of rewrites and restores would have kept any number of young versions uncounted.
 
+## A second look at the narrower rules
+
+This was by reading, and nothing was built. None of them ends the bug, by the proof above, so the question was whether one is cheap enough to save the files outside quotas.
+
+The best is to **spare what was saved outside any quota**: such a version stops counting when it gives way, and is not erased. Nobody is refused, and no move changes. It lets no job fill the disks that could not do so already, outside the quota.
+It needs no mark on directories either, if the mark is on the files that are saved *inside* a quota. A host can then move a file or count its directory, but cannot mark it. What it costs:
+
+- A field in every entry below a quota. An added field takes a second pass of each encoding, so it would slow those files' saves and lookups.
+- The log step, the fact and the field of 29944cb4.
+- A change of W4 and H5. A file from before `quota set`, or from before the upgrade, would stay on the disks for the retention period after it gave way. An admin who sets a quota to stop a team from filling the cluster would get no room from its removals.
+
+A mark on what is moved *in* avoids the last, but must follow directories too, whose labels spread in the background. One mark for a whole quota does not do: a job would move an empty file in after each rewrite, and all of its history would be spared.
+Either rule leaves each team's own directory exposed, which is where a cluster with quotas keeps its files.
+
 ## Meanwhile
 
 A snapshot keeps its files until the retention period after its deletion. A cluster with no limit on bytes is not exposed.

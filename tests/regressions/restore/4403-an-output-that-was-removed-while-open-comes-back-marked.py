@@ -1,6 +1,6 @@
-"""Owed (M24): an output can be moved once its last descriptor has gone and all of it is saved.
+"""A limit (K80): an output that was removed before its job had ended may lack its rest, so it cannot be moved once restored.
 
-Instead, one that is removed by mistake before its job has ended keeps its mark, and can never be moved once restored.
+The refusal changes nothing, and a copy can be moved.
 """
 
 import subprocess
@@ -15,4 +15,8 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
     output.unlink()
     job.communicate()
     c.run("restore", "/output")
-    promise(within(5, lambda: c.attempt("mv", "/output", "/final").returncode == 0), "it cannot be moved")
+    moved = c.attempt("mv", "/output", "/final")
+    promise(moved.returncode == 1 and b"not permitted" in moved.stderr, f"mv gave {moved}")
+    promise(c.attempt("stat", "/final").returncode == 1, "the refused move has made a file")
+    c.run("cp", "/output", "/copy"), c.run("mv", "/copy", "/final")
+    promise(c.attempt("cat", "/output", "/final").stdout == b"whole" * 2, "the output or its copy is not whole")

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use tidewater_client::WriteOptions;
+use tidewater_client::{Error, WriteOptions};
 use tidewater_protocol::node::Status;
 use tidewater_protocol::write::HORIZON;
-use tidewater_protocol::{NodeKind, ShardId};
+use tidewater_protocol::{Entry, NodeKind, RpcError, ShardId};
 use tidewater_simulator::cluster::{Cluster, Shape, add_node};
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tidewater_simulator::seed::Load;
@@ -124,8 +124,7 @@ fn a_set_finds_the_map_after_a_restart_though_all_that_it_was_founded_with_are_g
 }
 
 #[test]
-#[should_panic = "bug 3145"]
-fn the_outcome_of_a_write_does_not_expire_while_its_set_is_down() {
+fn a_write_whose_set_was_down_for_long_ends_as_unknown_and_is_found_in_its_file() {
     let report = World::run(0, Detail::from_environment(), async |world| {
         let cluster = Cluster::found(world, Shape { sets: 2, ..Shape::default() }).await?;
         let caller = cluster.caller(EAST).await?;
@@ -145,7 +144,11 @@ fn the_outcome_of_a_write_does_not_expire_while_its_set_is_down() {
         sleep(2 * HORIZON).await;
         set.iter().for_each(|node| node.start());
         sleep(Duration::from_secs(10)).await;
-        assert_eq!(ask().await, Ok(outcome), "bug 3145");
+        assert_eq!(ask().await, Err(Error::OutcomeUnknown(RpcError::Expired)));
+        let found = client.find_forgotten_save(&request).await.unwrap();
+        let listed = client.lookup("/a/f").await.unwrap().value;
+        let Entry::File(file) = listed.entry else { unreachable!() };
+        assert_eq!((found.map(|it| it.value), listed.since), (Some(file.version()), outcome.time));
         Ok(())
     });
     report.assert_passed();
