@@ -1,7 +1,7 @@
 # A line at the write gate
 
 This follows [floods.md](floods.md) and [queueing-a-flood.md](queueing-a-flood.md). **Its gain on real processes has not been measured**, and a light user's bounds beside a flood are not shown.
-It is also a suspect in [a collapse of writes on 84 machines](writes-through-a-failover.md#on-84-machines-writes-collapsed).
+It had a part in [a collapse of writes on 84 machines](writes-through-a-failover.md#on-84-machines-writes-collapsed).
 
 ## The problem
 

@@ -14,7 +14,7 @@ Then come a round, a seal, the way back and the tide mark, which are about 90. S
 
 1. **Any voter takes a write if it is asked to**, holds it for up to 250 ms while there is no leader, and passes it on once.
 2. **A learner hedges** a write from its [write port](write-port.md). If the connection to the leader breaks, or the write is 20 ms late and the leader then answers nothing for 40, another voter gets a copy.
-   We assumed that an overloaded leader still answers others, so that load brings no copies. [That is probably wrong](#on-84-machines-writes-collapsed). With two copies out, a failure is passed on only if neither may have been applied.
+   We assumed that an overloaded leader still answers others, so that load brings no copies. [That was wrong](#on-84-machines-writes-collapsed). With two copies out, a failure is passed on only if neither may have been applied.
 3. **A new leader feeds its learners on a guess.** It used to learn where a learner's log ends only from the rejection of its first append, a round trip later, and the region's tide mark stood still meanwhile.
    The last leader's heartbeats say what all followers hold. Voters now keep the entries after that in memory, up to 256, and a new leader sends them with each round until the learner answers.
 
@@ -43,23 +43,35 @@ The guess shifted the timing of a test that moves the primary, and one write too
 ## On 84 machines writes collapsed
 
 With changes 1 and 2, the write port and [the gate's line](write-gate.md), at d3637114, 1,000,000 calls a second got 9,100 of their 13,050 writes done, and moves took 2 to 8 s. f1cd14a7 had carried 26,000.
-Voters got 1.3 `Mutate` calls for each write at 500,000 a second and 1.65 at 1,000,000, where they had got 1.0. A learner got 3.8 times as many. **This is not mended, and is [bug 4440](bugs/4440-a-quiet-leader-is-sent-writes-twice.md). All that follows is by reading, and no run has told the causes apart.**
+Voters got 1.3 `Mutate` calls for each write at 500,000 a second and 1.65 at 1,000,000, where they had got 1.0. Passing on explains 1.22. A learner got 3.8 times as many.
 
-| Change | Can it multiply writes when leaders are merely slow? |
-|---|---|
-| Passing on | By a fixed part only. A third of the writes begin in the primary, and two in three of those at a voter that does not lead. That makes 1.22 calls a write, and no more log entries |
-| **The hedge** | **Yes, and it has no budget.** In the first run on those machines a write spent 45 to 90 ms at a voter, so nearly all are "late" by 20 ms. A leader answers in bursts, and one with real syncs or half of its cores is easily quiet for 40 ms between two. Then *all* of a learner's open writes to it are hedged. Each copy is two more calls at voters and passes no gate, and the other voter takes it to the same slow leader, which works on it again. So slowness brings copies, and copies slowness. 1.3 and 1.65 would mean that 4% and 21% were hedged |
-| **The gate** | **It multiplies a learner's calls, which the hedge cannot**, since each deferral is a call. Our local flood had 3.8 calls a write too. A far write counts as open while it waits for the tide mark, which the slowest machine of any set holds up. Once that takes over 600 ms the limit falls toward 128, though no leader is full. 36 nodes with 128 open for 0.5 s each finish 9,200 a second, which is near what was seen. That rule is old. But saves have lost their double room, and a publish's turn takes a place for 100 ms more |
-| The client's repeats | Yes. A write that is unanswered for 1.25 s, or whose node fails a probe that another answers, is sent again over a connection |
+We had blamed the hedge first. Each machine's counts, five seconds at a time, show this order:
 
-b4b2791b changes only the last row, and little: a client with 25 calls a second earns a hedge in 1.3 s. It does not touch the learner's hedge or the gate.
+1. **[The first set was full](the-first-set.md)** from the first second, and took 400 to 700 ms for a write. So the tide mark was as late.
+2. **The gate counted the wait for the mark.** Its limit is what a period of 660 ms has finished. If a write takes longer for any reason, each period finishes less than the last, down to the floor of 128.
+   A learner of an idle set, with two idle cores, deferred 145 of its 193 calls a second.
+3. **An open write was probed 21 times a second.** A learner of the first set took in 59,000 datagrams a second, for 34,000 reads and 2,300 writes.
+4. **Hedges and deferrals** added calls at the set that was full.
 
-What to try, in this order:
+The limit is one call for each write at each node on its way, however slow. `simulated/slow_writes.rs` has four sets, a leader that stands still for 70 ms in every 200, and a learner of another set whose syncs take 350 ms. A crowd afar makes 3,000 writes in 6 s. One seed:
 
-1. **Hedge only on a broken connection, or once the learner's own replica names another leader.** That is, remove `until_quiet` and the short silence from `hedged` in `metadata/src/writes/route.rs`. A slow leader then gets no copies.
-   A pause will cost more, perhaps over its test's bound. If so, hedge with a copy that the other voter *drops* unless the leader has changed, and within a budget.
-2. **Give a far write's place at the gate back when the leader has answered**, before the wait for the mark.
-3. Count hedges and deferrals apart in the metrics. And test a crowd whose leader is slow, asserting the calls for each write: only a dead and a paused leader were tested, which is how this was missed.
+| | Calls at the voters | At the learners | The longest write |
+|---|---|---|---|
+| Before | 3,780 | 6,032 | 4.5 s |
+| Only: a needless copy is a debt | 3,084 | 6,033 | 4.5 s |
+| Only: a write leaves the gate when its leader has answered | 3,518 | 3,000 | 1.2 s |
+| Only: the gate's limit fades, and does not drop | 3,692 | 7,532 | 3.7 s |
+| All three | **3,080** | **3,000** | **1.2 s** |
+
+- **The debt.** A copy that turns out needless costs its leader 64 answers. Until it has given those, its writes are hedged only once it has been replaced, which costs a pause about one round trip more.
+  A budget that is saved up would have to hold all open writes, since a leader that has stopped needs a copy of each. Hedging only after a change of leader would take 420 ms by our count, against the test's 400.
+  A copy that the other voter drops unless the leader has changed would halve the cost, and not bound it. We built neither.
+- **The gate** still counts a write that is 1.5 s ahead of the mark, so a region that has stopped defers writes and does not leave them all unknown.
+- **The fading limit** is for a leader that stalls. With syncs of 700 ms for one second, the longest write took 1.66 s with it and 2.26 without, for 3,976 calls against 3,859. That stall also shows the debt's limit: one volley, of 330 copies.
+- **Probes** are half of a write's age apart, and stop while its node is crowded. A write of one second sends 11, where it sent 21.
+- **The repeat of a write that has no time left** waits a second in the gate's line. It had been deferred at once, so at a gate that stayed full its outcome stayed unknown.
+
+A leader that takes longer than the gate's period for reasons other than writes, such as a flood of reads, still has its writes cut. A gate cannot tell that from a flood of writes.
 
 ## Left
 

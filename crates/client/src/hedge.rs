@@ -37,7 +37,8 @@ const MAX_SAVED_HEDGES: u8 = 3;
 /// A read that may not be hedged looks this often at first whether another has found a better node.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
-/// A write's node is probed this often. A write from afar then costs a probe or two more.
+/// A write's node is probed this often at first, so a write from afar costs a probe or two more. Later probes are half of the
+/// write's age apart, or slow writes would fill the network with them.
 const WRITE_LOOK_INTERVAL: Duration = Duration::from_millis(60);
 
 /// For this long after a node has said that it is crowded, it is taken to be. A guess.
@@ -158,6 +159,7 @@ impl Client {
         while !routing.is_overtaken(leg.node) {
             let limit = self.hedge_delay(leg.peer.usual_wait().unwrap_or_default());
             if hedges.has_one()
+                && !is_crowded(leg.peer)
                 && timeout(limit, leg.peer.probe()).await.is_err()
                 && !is_crowded(leg.peer)
                 && let Some((other, peer)) = routing.rival(leg.group, leg.node)
@@ -166,7 +168,7 @@ impl Client {
             {
                 return routing.handle_overtaking(leg.node, other);
             }
-            sleep(WRITE_LOOK_INTERVAL).await;
+            sleep(WRITE_LOOK_INTERVAL.max(leg.began.elapsed() / 2)).await;
         }
     }
 

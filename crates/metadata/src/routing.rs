@@ -181,7 +181,7 @@ impl Node {
     }
 
     /// Waits until `group` is known to have another leader than `node`, unless it is not held here.
-    async fn other_leader(&self, group: GroupId, node: NodeId) -> Option<NodeId> {
+    pub async fn other_leader(&self, group: GroupId, node: NodeId) -> Option<NodeId> {
         let other = |seat: &RoleState| seat.leader.filter(|&leader| leader != node);
         let mut seats = self.host.seats();
         let elected =

@@ -31,6 +31,10 @@ const PERIOD: Duration = Duration::from_millis(600);
 /// The limit falls no lower, so that writes share their syncs however slow those are. A guess.
 const MIN_LIMIT: usize = 128;
 
+/// The limit follows the most that a period has lately finished, which fades by one part in this many each period. Writes may be slow
+/// for reasons that fewer would not mend, and then each cut of the limit has fewer finish. A guess: it halves in 3 s.
+const FADING_PARTS: usize = 8;
+
 /// Without a limit, a node keeps this many writes open, and two more for each that it has lately finished. A guess.
 const BURST: usize = 2048;
 
@@ -42,6 +46,9 @@ const PAUSES: RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::f
 /// second. Its client then neither repeats it nor finds it too late. One that has not heard of a crowd allows only 2 s in all.
 const TIME_TO_FINISH: Duration = Duration::from_millis(1800);
 const MAX_WAIT: Duration = Duration::from_millis(2500);
+
+/// A request that has no time left is the repeat of one whose outcome is unknown, which only its turn can end.
+const WAIT_OF_LATE_REPEAT: Duration = Duration::from_secs(1);
 
 /// In turns. A transaction takes 3.7 log entries, and a save as much again at the storage nodes as in the log.
 const TRANSACTION_COST: u32 = 3;
@@ -86,8 +93,10 @@ impl Entrant {
             Op::Save { .. } => SAVE_COST,
             _ => 1,
         };
-        let patience =
-            (request.not_after.since(now).saturating_sub(TIME_TO_FINISH) / 2).min(MAX_WAIT);
+        let patience = match request.not_after.since(now) {
+            Duration::ZERO => WAIT_OF_LATE_REPEAT,
+            left => (left.saturating_sub(TIME_TO_FINISH) / 2).min(MAX_WAIT),
+        };
         Some(Entrant { uid: request.user.uid, since: request.id.first_sent, cost, patience })
     }
 }
@@ -112,6 +121,8 @@ struct State {
     has_been_full: bool,
     /// In the period before.
     finished_earlier: usize,
+    /// See [`FADING_PARTS`].
+    most_finished: usize,
     lines: Lines<oneshot::Sender<Verdict>>,
     /// How many writes have joined a line, in all.
     joined: u64,
@@ -142,6 +153,7 @@ impl Default for WriteGate {
             stragglers: 0,
             finished: 0,
             finished_earlier: 0,
+            most_finished: 0,
             has_been_full: false,
             lines: Lines::default(),
             joined: 0,
@@ -218,9 +230,13 @@ impl State {
     }
 
     fn begin_period(&mut self, length: Duration, now: Instant) {
+        // The gate may have stood unused for several.
+        let periods = 1 + (now - self.period_ends).div_duration_f32(length) as usize;
+        let faded = self.most_finished * FADING_PARTS.saturating_sub(periods) / FADING_PARTS;
+        self.most_finished = self.finished.max(faded);
         self.limit = match self.stragglers {
             0 => self.limit.filter(|_| self.has_been_full).map(|it| it.max(2 * self.finished)),
-            _ => Some(self.finished.max(MIN_LIMIT)),
+            _ => Some(self.most_finished.max(MIN_LIMIT)),
         };
         self.finished_earlier = self.finished;
         (self.period, self.period_length, self.period_ends) =
@@ -285,6 +301,19 @@ mod tests {
         burst.clear();
         assert_eq!([4, 5].map(|period| offer(1, period).len()), [1000, 1000]);
         assert_eq!(gate.0.lock().limit, None);
+    }
+
+    #[test]
+    fn a_stall_does_not_take_the_limit_to_its_floor_and_a_lasting_one_does() {
+        let (gate, began) = (WriteGate::default(), Instant::now());
+        let limit_in = |period: u32| {
+            offer(&gate, 1, 1, began + period * PERIOD);
+            gate.0.lock().limit()
+        };
+        offer(&gate, 1, 800, began).clear();
+        let _stalled = offer(&gate, 1, 1, began);
+        assert_eq!([1, 2, 3].map(limit_in)[1..], [700, 612]);
+        assert_eq!(limit_in(12), MIN_LIMIT);
     }
 
     #[test]

@@ -8,6 +8,7 @@
 
 mod admit;
 mod confirm;
+mod hedge;
 mod log;
 mod port;
 mod route;
@@ -20,6 +21,7 @@ use tidewater_protocol::write::{Mutate, Outcome};
 use tidewater_protocol::{FsError, RpcError, Timed};
 
 use self::admit::Verdict;
+pub use self::hedge::HedgeDebts;
 pub use self::port::news;
 use crate::node::Node;
 
@@ -32,12 +34,12 @@ async fn write(
     context: Context,
     mut request: Mutate,
 ) -> Result<Outcome, RpcError> {
-    let valid = match validate::validate(&node, &context, &mut request).await? {
+    let mut valid = match validate::validate(&node, &context, &mut request).await? {
         Ok(valid) => valid,
         Err(no) => return Ok(Timed { time: request.seen, value: Err(no) }),
     };
     let group = valid.group;
-    if let Some(outcome) = route::route(&node, &context, group, &request).await? {
+    if let Some(outcome) = route::route(&node, &context, &mut valid, &request).await? {
         return Ok(outcome);
     }
     let (mut mutation, advice) = request.split();

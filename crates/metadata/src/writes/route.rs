@@ -6,35 +6,34 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::{Either, maybe_done, select};
-use tidewater_net::{Context, Peer};
+use tidewater_net::Context;
 use tidewater_protocol::write::{Mutate, Outcome};
-use tidewater_protocol::{FORWARD, GroupId, Role, RpcError};
-use tokio::time::{sleep, timeout};
+use tidewater_protocol::{FORWARD, Role, RpcError};
+use tokio::time::timeout;
 
 use super::admit::require_active_region;
+use super::hedge::hedged;
 use super::port::departure;
+use super::validate::Valid;
 use crate::node::Node;
-use crate::routing::{MAX_SILENCE, unless_silent};
 
 /// How long a voter holds a write for want of a leader. An election takes a tenth of that, so it is then probably cut off.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// A crowd's write is late once it has taken this much longer than the round trip. It is hedged if its leader then answers no
-/// other for two rounds.
-const LATE_AFTER: Duration = Duration::from_millis(20);
-const QUIET: Duration = Duration::from_millis(40);
+/// While the tide mark is this far behind a write, the write keeps its place at the gate. It is half of the time that a write
+/// waits for the mark, so a region that has stopped defers new writes, and leaves few with an unknown outcome.
+const STALLED_MARK: Duration = Duration::from_millis(1500);
 
 /// The leader's answer, or `None` if this node is to handle the request itself.
 pub async fn route(
     node: &Node,
     context: &Context,
-    group: GroupId,
+    valid: &mut Valid,
     request: &Mutate,
 ) -> Result<Option<Outcome>, RpcError> {
+    let group = valid.group;
     if !node.is_primary() {
-        let forwarding = pin!(to_primary(node, context, group, request));
+        let forwarding = pin!(to_primary(node, context, valid, request));
         return node.with_primary(&request.op, forwarding).await.map(Some);
     }
     if context.payload != FORWARD && !context.line.is_write_port() {
@@ -69,9 +68,10 @@ pub fn is_from_afar(node: &Node, context: &Context) -> bool {
 async fn to_primary(
     node: &Node,
     context: &Context,
-    group: GroupId,
+    valid: &mut Valid,
     request: &Mutate,
 ) -> Result<Outcome, RpcError> {
+    let group = valid.group;
     // A node that has been replaced may never hear of a tide mark, and would hold it for good.
     if !node.map.read().replicas(group, node.region).contains(&node.id) {
         return Err(RpcError::NotHere);
@@ -87,61 +87,10 @@ async fn to_primary(
         }
         node.call_leader_or_successor(group, request).await?
     };
+    // The mark waits for the slowest replica set, so to admit fewer writes to this one would not hasten it.
+    if outcome.time.since(node.shown_everywhere()) < STALLED_MARK {
+        valid.pass = None;
+    }
     node.until_visible(outcome.time).await?;
     Ok(outcome)
-}
-
-/// If the leader is gone or falls quiet, another voter gets a copy. It arrives about when that voter has elected a successor,
-/// of which this node would hear only later. Once two copies are out, the failure of one says nothing of the other.
-async fn hedged(node: &Node, group: GroupId, request: &Mutate) -> Result<Outcome, RpcError> {
-    let leader = node.host.leader(group).and_then(|it| Some((it, node.peer(it).ok()?)));
-    // Behind a cut another voter would get the write applied, and this region could never show it.
-    let Some((leader, peer)) = leader.filter(|(_, peer)| peer.silence() < MAX_SILENCE) else {
-        return Box::pin(node.call_leader_or_successor(group, request)).await;
-    };
-    let mut first = pin!(maybe_done(to_voter(&peer, request)));
-    // The leader may have owed an answer since before this write left.
-    let late = node.regions.least_round_trip() + LATE_AFTER;
-    let first_look = late.min((late + QUIET).saturating_sub(peer.silence()));
-    if timeout(first_look, &mut first).await.is_err() {
-        let silent = Box::pin(peer.until_silent(late + QUIET));
-        select(&mut first, select(silent, Box::pin(until_quiet(&peer)))).await;
-    }
-    if let Some(reply) = first.as_mut().output_mut()
-        && !matches!(reply, Err(RpcError::Lost | RpcError::Unreachable))
-    {
-        return reply.clone();
-    }
-    let first = pin!(async {
-        first.as_mut().await;
-        first.as_mut().take_output().expect("it has ended")
-    });
-    let mut others = node.map().replicas(group, node.primary).to_vec();
-    others.retain(|&voter| voter != leader);
-    let successor = node.host.leader(group).filter(|&it| it != leader);
-    let Some(Ok(other)) = successor.or(node.any_in_touch(others)).map(|it| node.peer(it)) else {
-        return first.await;
-    };
-    let (failure, reply) = match select(first, Box::pin(to_voter(&other, request))).await {
-        Either::Left((Ok(outcome), _)) | Either::Right((Ok(outcome), _)) => return Ok(outcome),
-        Either::Left((Err(failure), second)) => (failure, second.await),
-        Either::Right((Err(failure), first)) => (failure, first.await),
-    };
-    reply.map_err(|other| if failure.may_have_applied() { failure } else { other })
-}
-
-/// The voter need not lead.
-async fn to_voter(peer: &Peer, request: &Mutate) -> Result<Outcome, RpcError> {
-    let call = pin!(peer.call_with(request, Bytes::from_static(FORWARD)));
-    Ok(unless_silent(peer, MAX_SILENCE, call).await?.0)
-}
-
-async fn until_quiet(peer: &Peer) {
-    loop {
-        let heard = peer.heard();
-        sleep(QUIET).await;
-        if peer.heard() == heard {
-            return;
-        }
-    }
 }

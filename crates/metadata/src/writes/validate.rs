@@ -12,8 +12,9 @@ use crate::node::{Node, authorize, permit};
 pub struct Valid {
     /// The group that decides it.
     pub group: GroupId,
+    /// Its place at the gate.
+    pub pass: Option<Pass>,
     _charges: Vec<Charge>,
-    _pass: Option<Pass>,
 }
 
 /// The inner error is the outcome of a request that is wrong whatever the tree holds, so a repeat gets it too.
@@ -31,7 +32,7 @@ pub async fn validate(
         return Ok(Err(no));
     }
     let group = request.group(node.shards);
-    let _pass =
+    let pass =
         match Entrant::of(request, group, node.now()).filter(|_| context.role.node().is_none()) {
             Some(write) => Some(node.gate.admit(write, node.regions.least_round_trip()).await?),
             None => None,
@@ -39,7 +40,7 @@ pub async fn validate(
     let _charges = node.bind_to_ancestors(context, request).await?;
     node.confirm_blocks(context, group, &mut request.op).await?;
     crate::slices::resolve_aliases(node, &mut request.op).await?;
-    Ok(Ok(Valid { group, _charges, _pass }))
+    Ok(Ok(Valid { group, pass, _charges }))
 }
 
 /// A credential that can only read may hold shared locks and ask about any, and nothing else. Locks go by the file's

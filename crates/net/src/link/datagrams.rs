@@ -44,7 +44,8 @@ const CROWDED_TIMEOUT: Duration = Duration::from_millis(100);
 /// the rests of a quiet client.
 const LATE_PONG_COUNTS_FOR: Duration = Duration::from_secs(10);
 
-/// While a write that went by datagram is unanswered, its server is probed this often. Most writes end sooner, even from afar.
+/// While a write that went by datagram is unanswered, its server is probed this often, or once in half of the write's age if that
+/// is longer. Most writes end sooner, even from afar.
 const WRITE_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 pub enum Datagrams {
@@ -194,8 +195,9 @@ impl Link {
         // A probe that is late counts toward the link's silence.
         let channel = open.channel.clone();
         let probes = async {
+            let began = Instant::now();
             loop {
-                sleep(WRITE_PROBE_INTERVAL).await;
+                sleep(WRITE_PROBE_INTERVAL.max(began.elapsed() / 2)).await;
                 self.probe(&channel).await;
             }
         };

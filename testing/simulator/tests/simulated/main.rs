@@ -44,6 +44,7 @@ mod rounds;
 mod seeds;
 mod slow_nodes;
 mod slow_ways;
+mod slow_writes;
 mod spreading;
 mod stalled_learners;
 mod starting;

@@ -300,7 +300,6 @@ fn a_leader_that_stops_costs_a_crowd_afar_under_a_quarter_of_a_second() {
 
 /// A leader with real syncs on a busy host is often quiet for that long, and copies of its writes only slow it further.
 #[test]
-#[should_panic = "bug 4440"]
 fn a_leader_that_is_quiet_for_a_moment_is_sent_few_writes_twice() {
     let mut counts = (0, 0);
     let report = World::run(0, Detail::from_environment(), async |world| {
