@@ -137,7 +137,9 @@ impl Detector {
     /// When to give the attempt up, unless more is heard of its node by then. That may have passed.
     pub fn gives_up_at(&self, attempt: Attempt, node: Health, now: Instant) -> Instant {
         let timeout = attempt.timeout.max(2 * self.expected(attempt.purpose, now));
-        let waits_since = node.busy_until.map_or(attempt.began, |until| until.max(attempt.began));
+        // A write's datagram is never repeated, so one that is lost would be waited for as long as its node is crowded.
+        let busy_until = node.busy_until.filter(|_| attempt.purpose == Purpose::Read);
+        let waits_since = busy_until.map_or(attempt.began, |until| until.max(attempt.began));
         let unanswered = waits_since + timeout + LAGS_OF_SILENCE * node.lag;
         let silent = now + self.silence_limit(node.lag, now).saturating_sub(node.silence);
         if attempt.is_last_resort { unanswered } else { unanswered.min(silent) }
