@@ -138,3 +138,15 @@ Some task waited for a disk during 3 to 8% of the time. A read spent 63 ms in a 
    Hedges, passing on and the gate's deferrals all repeat a write, and the counts do not say which did.
 
 The next step is to run both commits in turn with four sets, slowed to these machines' round trips, and with the same placement. One machine may be enough for that.
+
+## The third run
+
+### The question
+
+The simulator shows [why a slow write got dearer](writes-through-a-failover.md#on-84-machines-writes-collapsed), and that it no longer does. It has no cores to fill, and one machine cannot offer the load. So only separate machines can say:
+
+1. With those changes and [a lighter first set](the-first-set.md), are 2,000,000 calls a second served for two minutes, with no failed call?
+2. Does that go on through a power cut of the coordinator's leader, and are [the waits of 35 s](bugs/4550-a-lost-write-was-waited-for-while-its-node-was-crowded.md) gone?
+
+84 machines were too few. Their voters deferred reads from 50,000 a second each, and a machine of the load whose host took 40% of its cores could not send its calls. With six sets a node gets 42,000, and with 60 machines of the load each sends 33,000.
+A first try has a tenth of the files, since making them all takes a third of a run.

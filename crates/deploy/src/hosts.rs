@@ -10,9 +10,7 @@ use tidewater_net::{ConfigError, check_address, read_toml};
 use tidewater_protocol::format::Level;
 use tidewater_protocol::rack::check_rack;
 use tidewater_protocol::registry::StoragePolicy;
-use tidewater_protocol::{
-    ClusterId, ClusterMap, Node, NodeId, NodeKind, Region, RegionId, ShardCount,
-};
+use tidewater_protocol::{ClusterId, ClusterMap, Node, NodeId, NodeKind, RegionId, ShardCount};
 
 use crate::Disk;
 use crate::duration::setting;
@@ -143,7 +141,7 @@ impl Hosts {
             if sets.iter().any(|set| map.critical_rack(set).is_some()) {
                 sets = map.sets_across_racks(&sets).unwrap_or(sets);
             }
-            map.regions.push(Region::new(&region.name, sets));
+            map.add_founding_region(&region.name, sets);
         }
         map.validate().map_err(|problem| ConfigError::key("regions", problem))?;
         Ok(map)

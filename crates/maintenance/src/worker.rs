@@ -239,6 +239,7 @@ pub async fn disk_reports(storage: &Storage, worker: Option<&Maintenance>) -> Ve
             room_bytes,
             checked,
             is_stalled: progress.stalled_until > Some(Instant::now()),
+            is_slow: storage.is_slow(id),
             generation,
             scrub_age,
             owed_blocks,

@@ -244,6 +244,13 @@ impl ClusterMap {
         region.map_or(0, |it| it.shard_sets().of(group, it.sets.len()))
     }
 
+    /// Adds a region to the map of a cluster that has yet to be founded.
+    pub fn add_founding_region(&mut self, name: &str, sets: Vec<Vec<NodeId>>) {
+        let placing = ShardSets::founding(self.shards, sets.len());
+        let shard_sets = (placing != IN_TURN).then(|| Since::in_base(placing));
+        self.regions.push(Region { shard_sets, ..Region::new(name, sets) });
+    }
+
     /// Gives `region` other sets. A shard stays in the set of its number, unless that is gone or has more than its share.
     pub fn replace_sets(&mut self, region: RegionId, new: Vec<Vec<NodeId>>) {
         let region = &mut self.regions[usize::from(region.0)];

@@ -110,6 +110,8 @@ pub struct DiskReport {
     pub checked: bool,
     /// Whether it has lately failed again and again to be filled as a successor.
     pub is_stalled: bool,
+    /// Whether a user's write has lately waited long for it.
+    pub is_slow: bool,
     /// Its generation, which is durable.
     pub generation: Generation,
     /// The longest that any of its volumes has gone without a scrub.
@@ -133,6 +135,7 @@ impl DiskReport {
             room_bytes: capacity_bytes,
             checked: false,
             is_stalled: false,
+            is_slow: false,
             generation: Generation::default(),
             scrub_age: Duration::ZERO,
             owed_blocks: None,

@@ -1,6 +1,6 @@
 //! Which replica set of a region holds each shard.
 //!
-//! A region begins with its shards dealt out in turn. Dealing them out again for one more set would move nearly all. So
+//! A region begins with its shards dealt out in turn, but for a lighter first set among many. Dealing them out again for one more set would move nearly all. So
 //! a change of the number of sets moves only the shards that it must, and the map lists where each one then is.
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,28 @@ pub struct ShardSets {
 /// For every number of sets.
 pub static IN_TURN: ShardSets = ShardSets { sets: 0, table: Vec::new() };
 
+/// The coordinator and the registry count as one part in this many of all shards. At 2,000,000 calls a second they cost a voter
+/// about as much as a twelfth do, and every transaction and tide mark waits for them (journal/the-first-set.md).
+const PARTS_PER_COORDINATOR: usize = 8;
+
+/// With fewer sets, the others would lose more room for reads than the first needs.
+const MIN_SETS_TO_SPARE_FIRST: usize = 4;
+
 impl ShardSets {
+    /// Where the shards of a new region of so many `sets` are.
+    pub fn founding(shards: ShardCount, sets: usize) -> ShardSets {
+        if sets < MIN_SETS_TO_SPARE_FIRST {
+            return IN_TURN.clone();
+        }
+        let (count, parts) = (shards.all().len(), PARTS_PER_COORDINATOR);
+        let first = (count * (parts + 1).saturating_sub(sets) / (parts * sets)).max(1);
+        let set_of = |shard: usize| match (shard / sets, shard % sets) {
+            (turn, 0) if turn >= first => 1 + turn % (sets - 1),
+            (_, set) => set,
+        };
+        ShardSets { sets: sets as u16, table: (0..count).map(|it| set_of(it) as u16).collect() }
+    }
+
     /// Which of so many `sets` holds `group`. The coordinator and the registry share the first with shard 0.
     pub fn of(&self, group: GroupId, sets: usize) -> usize {
         let GroupId::Shard(shard) = group else { return 0 };
@@ -48,6 +69,22 @@ impl ShardSets {
         };
         std::cmp::min_by_key(&IN_TURN, &listed, moves).clone()
     }
+}
+
+#[test]
+fn the_first_of_many_sets_begins_with_fewer_shards() {
+    let held = |count: u16, sets| {
+        let (shards, mut held) = (ShardCount::try_from(count).unwrap(), vec![0; sets]);
+        let placing = ShardSets::founding(shards, sets);
+        shards.all().for_each(|it| held[placing.of(it.into(), sets)] += 1);
+        assert!((0..sets).all(|set| placing.of(crate::ShardId(set as u16).into(), sets) == set));
+        held
+    };
+    assert_eq!(held(256, 3), [86, 85, 85]);
+    assert_eq!(held(256, 4), [40, 72, 72, 72]);
+    assert_eq!(held(256, 6), [16, 48, 49, 49, 47, 47]);
+    assert_eq!(held(256, 16)[..2], [1, 17]);
+    assert_eq!(held(4, 4), [1; 4]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_blocks::{Block, Disk};
@@ -9,13 +10,18 @@ use tidewater_net::{Env, JobTimes};
 use tidewater_protocol::block::{BlockServiceError, MAX_BATCH_BLOCKS, MAX_BATCH_BYTES};
 use tidewater_protocol::volume::Epoch;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Urgency;
 use crate::node::DISK_TIMEOUT;
 
 /// The most calls that users queue, and the most that nodes do. Others wait outside, in turn.
 const MAX_QUEUED_CALLS: usize = 64;
+
+/// Once a user's write has taken five times the bound of a whole publish, its disk is *slow* for a while, and the registry offers
+/// writers other volumes. A client that writes every few seconds could not find that out for itself. Guesses.
+const SLOW_WRITE: Duration = Duration::from_millis(500);
+const SLOW_FOR: Duration = Duration::from_secs(5);
 
 /// What one call writes to one disk.
 struct Write {
@@ -32,6 +38,7 @@ pub(crate) struct Batches {
     turns: [Arc<Semaphore>; 2],
     queues: Arc<Mutex<Queues>>,
     times: JobTimes,
+    slow_until: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -51,7 +58,12 @@ impl Batches {
             turns,
             queues: Arc::default(),
             times: JobTimes::default(),
+            slow_until: Mutex::default(),
         }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        *self.slow_until.lock() > Some(Instant::now())
     }
 
     /// Stores `blocks` in one batch, and says how it went with each.
@@ -72,7 +84,11 @@ impl Batches {
             }
             outcomes.await.ok()
         };
+        let began = Instant::now();
         let outcomes = timeout(DISK_TIMEOUT, written).await.ok().flatten();
+        if urgency == Urgency::Write && began.elapsed() >= SLOW_WRITE {
+            *self.slow_until.lock() = Some(Instant::now() + SLOW_FOR);
+        }
         outcomes.unwrap_or_else(|| vec![Err(BlockServiceError::Broken); count])
     }
 }

@@ -292,6 +292,11 @@ impl Storage {
         self.disk(disk).generation()
     }
 
+    /// Whether a user's write has lately waited long for one of [`Storage::disks`].
+    pub fn is_slow(&self, disk: DiskId) -> bool {
+        self.find(disk).is_some_and(|drive| drive.batches.is_slow())
+    }
+
     /// The [latest birth](Disk::latest_birth_at_start) on one of [`Storage::disks`].
     pub fn latest_birth_at_start(&self, disk: DiskId) -> Time {
         self.disk(disk).latest_birth_at_start()

@@ -12,7 +12,7 @@ use tidewater_protocol::volume::{
     ChangedSites, DiskAt, Epoch, Geometry, GetVolume, GetVolumes, OpenVolumes, Opening, Probe,
     RegionHealth, Site, Volume,
 };
-use tidewater_protocol::{ClusterMap, HashSet, NodeId, NodeKind, RegionId, VolumeId};
+use tidewater_protocol::{ClusterMap, HashMap, HashSet, NodeId, NodeKind, RegionId, VolumeId};
 
 use super::DiskLiveness;
 use super::catalog::Catalog;
@@ -25,6 +25,38 @@ const CRUMB_PARTS: u64 = 200;
 
 /// The most volumes of one geometry that are looked at to find open ones for a writer.
 const MAX_SCANNED: usize = 8192;
+
+/// Volumes with a slow disk are left out of a sample only if this many others remain, or all writers would make those slow. A guess.
+const MIN_PROMPT_VOLUMES: usize = 8;
+
+/// What a disk, or all the disks of a site, can do for a writer.
+#[derive(Clone, Copy)]
+struct Offer {
+    answers: bool,
+    is_prompt: bool,
+    has_room: bool,
+    room_bytes: Option<u64>,
+}
+
+impl Offer {
+    fn longest_block_bytes(self) -> usize {
+        longest_block_in(self.room_bytes.unwrap_or(0))
+    }
+
+    fn is_ideal(self) -> bool {
+        self.is_prompt && self.longest_block_bytes() == MAX_BLOCK_BYTES
+    }
+
+    /// A span takes a block on each disk of its site, so the worst of those decides.
+    fn and(self, other: Offer) -> Offer {
+        Offer {
+            answers: self.answers && other.answers,
+            is_prompt: self.is_prompt && other.is_prompt,
+            has_room: self.has_room && other.has_room,
+            room_bytes: self.room_bytes.into_iter().chain(other.room_bytes).min(),
+        }
+    }
+}
 
 /// All that one replica of the registry knows about storage.
 #[derive(Clone, Copy)]
@@ -68,8 +100,17 @@ impl StorageView<'_> {
     pub fn opening(&self, call: &OpenVolumes, random: u64) -> Opening {
         let nodes: BTreeSet<_> = call.avoid_nodes.iter().take(OpenVolumes::MAX_AVOIDED).collect();
         let disks: BTreeSet<_> = call.avoid_disks.iter().take(OpenVolumes::MAX_AVOIDED).collect();
-        let answers = |at: &DiskAt| {
-            !nodes.contains(&at.node) && !disks.contains(&at.disk) && self.is_in_service(*at)
+        // A disk is in many volumes of a sample, and is judged once.
+        let mut judged = HashMap::default();
+        let mut judge = |&at: &DiskAt| {
+            *judged.entry(at.disk).or_insert_with(|| Offer {
+                answers: !nodes.contains(&at.node)
+                    && !disks.contains(&at.disk)
+                    && self.is_in_service(at),
+                is_prompt: self.census.heard(at).report.is_none_or(|it| !it.is_slow),
+                has_room: self.has_room(at),
+                room_bytes: self.room_bytes(at),
+            })
         };
         let colocated: BTreeSet<_> = self.catalog.colocated(call.region).collect();
         let mut room_bytes = BTreeMap::new();
@@ -82,24 +123,28 @@ impl StorageView<'_> {
             let all = self.catalog.volumes_of(geometry);
             let (before, after) = all.split_at(random as usize % all.len().max(1));
             let mut met_full = false;
-            let mut is_open = |site: &Site| {
-                let usable = site.successors.is_empty() && site.disks.iter().all(answers);
-                let open = usable && site.disks.iter().all(|&at| self.has_room(at));
-                met_full |= usable && !open;
-                open
+            let mut offer_if_open = |site: &Site| {
+                let offer = site.disks.iter().map(&mut judge).reduce(Offer::and)?;
+                let usable = site.successors.is_empty() && offer.answers;
+                met_full |= usable && !offer.has_room;
+                (usable && offer.has_room).then_some(offer)
             };
             let mut roomy = 0;
             let mut open: Vec<_> = (after.iter().chain(before).take(MAX_SCANNED))
                 .filter(|id| !colocated.contains(id))
                 .filter(|&&id| too_small.iter().all(|&it| self.catalog.site(id, it).is_some()))
                 .filter_map(|&id| Some((id, self.catalog.site(id, call.region)?)))
-                .filter(|(_, site)| is_open(site))
-                .map(|(id, site)| (id, self.longest_block_bytes(site)))
-                .take_while(|&(_, block_bytes)| {
-                    roomy += usize::from(block_bytes == MAX_BLOCK_BYTES);
+                .filter_map(|(id, site)| Some((id, offer_if_open(site)?)))
+                .take_while(|(_, offer)| {
+                    roomy += usize::from(offer.is_ideal());
                     roomy <= OpenVolumes::SAMPLE
                 })
                 .collect();
+            if open.iter().filter(|(_, offer)| offer.is_ideal()).count() >= MIN_PROMPT_VOLUMES {
+                open.retain(|(_, offer)| offer.is_prompt);
+            }
+            let mut open =
+                Vec::from_iter(open.iter().map(|(id, it)| (*id, it.longest_block_bytes())));
             open.sort_by_key(|&(_, block_bytes)| Reverse(block_bytes));
             open.truncate(OpenVolumes::SAMPLE);
             let tight = open.iter().filter(|&&(_, block_bytes)| block_bytes < MAX_BLOCK_BYTES);
@@ -126,14 +171,9 @@ impl StorageView<'_> {
         }
     }
 
-    /// A span takes a block on each disk of its site, so the fullest of those decides.
-    fn longest_block_bytes(&self, site: &Site) -> usize {
-        let report = |&at: &DiskAt| {
-            self.census.heard(at).report.or_else(|| Some(self.report(self.catalog.disk(at.disk)?)))
-        };
-        longest_block_in(
-            site.disks.iter().filter_map(report).map(|it| it.room_bytes).min().unwrap_or(0),
-        )
+    fn room_bytes(&self, at: DiskAt) -> Option<u64> {
+        let hoped = || Some(self.report(self.catalog.disk(at.disk)?));
+        Some(self.census.heard(at).report.or_else(hoped)?.room_bytes)
     }
 
     /// Whether a region can spare the room for copies of long spans, as when the only disk that is full is in

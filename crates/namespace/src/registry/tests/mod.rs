@@ -233,6 +233,20 @@ fn the_code_is_the_widest_that_every_region_with_storage_can_hold() {
 }
 
 #[test]
+fn writers_are_kept_from_a_slow_node_unless_all_are_slow() {
+    let mut world = World::started(&[16]);
+    let mut offered_with_slow = |nodes: std::ops::RangeInclusive<u32>| {
+        for (node, disks) in &mut world.nodes {
+            disks.iter_mut().for_each(|it| it.is_slow = nodes.contains(&node.0));
+        }
+        world.run(1);
+        let copies = world.opening(EAST, &[]).copies;
+        copies.iter().flat_map(|it| &it.sites[&EAST].disks).any(|at| at.node == NodeId(1))
+    };
+    assert_eq!([2..=2, 1..=1, 1..=16].map(&mut offered_with_slow), [true, false, true]);
+}
+
+#[test]
 fn a_code_is_not_offered_while_a_region_that_began_later_is_too_small_for_it() {
     let mut world = World::started(&[16, 0]);
     for (more, code) in [(2, Some(Geometry::Wide)), (1, None), (3, Some(Geometry::Narrow))] {
