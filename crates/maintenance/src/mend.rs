@@ -73,9 +73,15 @@ impl Maintenance {
         let place = Place { volume: span.volume, index, disk };
         let Err(nearby) = self.mend_from_nearby(place, span, None).await else { return Ok(()) };
         let origin = self.origin_if_saved(span).await?.ok_or(TaskError::TooFewBlocks)?;
-        if origin != self.region && !self.was_copied(span.file).await? {
+        let is_awaited = origin != self.region && !self.was_copied(span.file).await?;
+        // Readers report the blocks that a courier is just storing. One that is there by now need not be damaged.
+        match self.on_disk(disk, move |disk| disk.scrub(block)).await {
+            Ok(_) => return Ok(()),
             // A block that is merely missing may not have arrived yet, and is the courier's to bring.
-            self.on_disk(disk, move |disk| disk.confirm(block, Epoch::ANY)).await?;
+            Err(missing @ TaskError::Disk(BlockServiceError::Missing)) if is_awaited => {
+                return Err(missing);
+            }
+            _ => {}
         }
         match self.mend_from_abroad(place, span, origin).await {
             Err(abroad) if nearby.is_unreadable() && abroad.is_unreadable() => {

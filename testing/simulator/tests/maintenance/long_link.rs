@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use tidewater_protocol::Method;
+use tidewater_protocol::block::ReportDamage;
 use tidewater_protocol::registry::StoragePolicy;
+use tidewater_protocol::{Method, Role};
 use tidewater_simulator::cluster::{Node, Shape};
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 use tokio::time::{Instant, sleep};
 
 use crate::copying::hold_copying;
+use crate::given_up_disks::first_span;
 use crate::shelf::violation;
 use crate::{EAST, Outcome, Shelf, WEST, check, pass_s, run, shape};
 
@@ -156,6 +158,32 @@ fn a_herd_is_sent_on_to_lenders_whether_or_not_the_disks_take_the_span() {
             Ok(())
         });
     }
+}
+
+/// Readers whom lenders have served report the blocks that the courier has yet to store.
+#[test]
+fn a_block_that_arrives_after_it_was_reported_missing_is_not_mended_from_abroad() {
+    const FILE_BYTES: usize = 2 << 20;
+    run(0..3, unscrubbed(6), async |shelf| {
+        let hold = hold_copying(shelf).await;
+        shelf.client(EAST).put("/new", text(FILE_BYTES)).await.map_err(violation)?;
+        let reader = shelf.cluster.caller_as(WEST, Role::Admin).await?.client;
+        reader.sync().await.map_err(violation)?;
+        let (span, disks) = first_span(&reader, "/new").await?;
+        shelf.nodes(WEST).iter().for_each(|it| it.machine.set_disk_latency(1..=300));
+        shelf.world.mend(hold);
+        for _ in 0..100 {
+            for (index, at) in disks.iter().enumerate() {
+                let holder = reader.peers().node(at.node, &reader.map().nodes[&at.node].address);
+                holder.notify(&ReportDamage { disk: at.disk, block: span.block(index) });
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+        shelf.until_copied(WEST).await?;
+        pass_s(5).await;
+        assert_eq!(shelf.world.block_bytes_sent(EAST, WEST), FILE_BYTES as u64);
+        Ok(())
+    });
 }
 
 #[test]
