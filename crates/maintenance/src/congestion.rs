@@ -35,12 +35,16 @@ const MIN_ROUND: Duration = Duration::from_millis(100);
 const MAX_DELAY: Duration = Duration::from_secs(2);
 
 /// What is left of a window after a cut, besides what the queue held.
-const CUT: f64 = 0.92;
+const CUT: f64 = 0.94;
 
-/// By how much a window grows in a round after a cut. That doubles in so many rounds, up to the most.
+/// A queue is draining, and calls for no further cut, while it is below this share of its peak. The peak is halved in so
+/// many rounds, so a queue that stops shrinking is soon cut again.
+const DRAINING_BELOW: f64 = 0.9;
+const ROUNDS_TO_HALVE_A_PEAK: f64 = 10.0;
+
+/// By how much a window grows in a round after a cut. That doubles in so many rounds, up to [its most](Class::most_growth).
 const LEAST_GROWTH: f64 = 0.02;
 const ROUNDS_TO_DOUBLE: f64 = 8.0;
-const MOST_GROWTH: f64 = 0.3;
 
 /// A small window grows by up to this much more in a round, which evens out the nodes' shares.
 const EVENING_BYTES: f64 = 8192.0;
@@ -74,6 +78,11 @@ impl Class {
     /// the backlog, before that has given way, would hold them back for seconds.
     fn least_growth(self) -> f64 {
         if self == Class::Awaited { 3.0 * LEAST_GROWTH } else { LEAST_GROWTH }
+    }
+
+    /// A window grows for two more rounds before the probes show its queue, which the backlog must keep short.
+    fn most_growth(self) -> f64 {
+        if self == Class::Awaited { 0.3 } else { 0.2 }
     }
 
     /// The delay above which it slows down. A write from afar may wait 50 ms beyond its round trip, and needs half of that.
@@ -110,6 +119,8 @@ struct Window {
     limited: Option<Instant>,
     adjusted: Instant,
     cut: Option<Instant>,
+    /// See [`DRAINING_BELOW`]. It is zero while the queue is bearable.
+    peak_queue: Duration,
     /// Since when the window has been least and all probes slow, and the least of their delays.
     in_vain: Option<(Instant, Duration)>,
     /// See [`FOREIGN_AFTER`].
@@ -130,6 +141,7 @@ impl Congestion {
             limited: None,
             adjusted: now,
             cut: None,
+            peak_queue: Duration::ZERO,
             in_vain: None,
             foreign_delay: Duration::ZERO,
         };
@@ -259,6 +271,11 @@ impl Window {
         let elapsed = (now - std::mem::replace(&mut self.adjusted, now)).min(round);
         self.foreign_delay = self.foreign_delay.min(delay);
         let (queue, in_vain) = ((delay - self.foreign_delay).min(MAX_DELAY), self.in_vain.take());
+        let fading = (-elapsed.div_duration_f64(round) / ROUNDS_TO_HALVE_A_PEAK).exp2();
+        self.peak_queue = match queue > bearable {
+            true => self.peak_queue.mul_f64(fading).max(queue),
+            false => Duration::ZERO,
+        };
         if queue > bearable && self.bytes <= self.least_bytes {
             let (began, least) = in_vain.map_or((now, delay), |(began, it)| (began, it.min(delay)));
             match now - began >= FOREIGN_AFTER {
@@ -266,8 +283,11 @@ impl Window {
                 false => self.in_vain = Some((began, least)),
             }
         } else if queue > bearable {
+            // Readers go on slowing down, since their queue is the longer one.
+            let is_draining =
+                self.class == Class::Backlog && queue < self.peak_queue.mul_f64(DRAINING_BELOW);
             // Earlier probes cannot show the last cut.
-            if self.cut.is_none_or(|cut| since >= cut + round) {
+            if !is_draining && self.cut.is_none_or(|cut| since >= cut + round) {
                 let left = self.bytes * CUT * round.div_duration_f64(round + queue);
                 (self.bytes, self.cut) = (left.max(self.least_bytes), Some(now));
             }
@@ -275,7 +295,7 @@ impl Window {
             let quiet_rounds =
                 self.cut.map_or(f64::INFINITY, |cut| (now - cut).div_duration_f64(round));
             let growth = (self.class.least_growth() * (quiet_rounds / ROUNDS_TO_DOUBLE).exp2())
-                .min(MOST_GROWTH);
+                .min(self.class.most_growth());
             let in_a_round = growth * self.bytes + EVENING_BYTES.min(LEAST_GROWTH * self.bytes);
             self.bytes =
                 (self.bytes + in_a_round * elapsed.div_duration_f64(round)).min(MAX_WINDOW_BYTES);
