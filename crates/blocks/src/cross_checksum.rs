@@ -25,7 +25,7 @@ use tidewater_protocol::{SpanDigest, codec};
 use crate::fingerprint::{FINGERPRINT_BYTES, Fingerprinter};
 use crate::hash_tree::{self, root};
 use crate::scan::Scan;
-use crate::{Block, Pages, code};
+use crate::{Block, Pages, code, side_by_side};
 
 /// How many hashes of blocks a cross-checksum has. Copies have one between them.
 pub(crate) fn hash_count(geometry: Geometry) -> usize {
@@ -39,7 +39,8 @@ pub(crate) fn compute(geometry: Geometry, blocks: &[Bytes], scans: &[Scan]) -> C
     let mut fingerprints = Vec::new();
     if geometry != Geometry::Copies {
         let function = Fingerprinter::new(hashes.as_flattened(), blocks[0].len());
-        fingerprints.extend(blocks[..geometry.data()].iter().map(|it| function.of(it, |_| {})));
+        let (data, bytes) = (&blocks[..geometry.data()], geometry.data() * blocks[0].len());
+        fingerprints = side_by_side::map(bytes, data.iter(), |it| function.of(it, |_| {}));
     }
     CrossChecksum { hashes, fingerprints }
 }

@@ -28,6 +28,7 @@ mod pages;
 mod scan;
 pub mod scrub_times;
 pub mod segment;
+mod side_by_side;
 mod space;
 mod span;
 mod store;

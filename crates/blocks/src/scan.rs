@@ -43,6 +43,12 @@ impl Scan {
         self.hashes.extend(page_hashes(tile));
     }
 
+    /// Adds the scan of the pages that follow.
+    pub fn append(&mut self, later: Scan) {
+        self.crcs.extend(later.crcs);
+        self.hashes.extend(later.hashes);
+    }
+
     /// The hashes of the groups of a whole block.
     pub fn groups(&self) -> Vec<Hash> {
         hash_tree::groups(&self.hashes).collect()
@@ -53,7 +59,11 @@ impl Scan {
 pub(crate) fn crc32c_by_pages(head: u32, text: &[u8], pages: impl IntoIterator<Item = u32>) -> u32 {
     // A shift is linear, so it is the sum of the shifts of four bytes.
     static SHIFTED: LazyLock<[[u32; 256]; 4]> = LazyLock::new(|| {
-        let shifted = |at, byte| crc32c_shift((byte as u32) << (8 * at), PAGE_BYTES as u32);
+        // Each short command makes this table, so only single bits are shifted the slow way.
+        let bits: [_; 32] = std::array::from_fn(|bit| crc32c_shift(1 << bit, PAGE_BYTES as u32));
+        let shifted = |at: usize, byte: usize| {
+            (0..8).filter(|bit| byte >> bit & 1 == 1).fold(0, |sum, bit| sum ^ bits[8 * at + bit])
+        };
         std::array::from_fn(|at| std::array::from_fn(|byte| shifted(at, byte)))
     });
     let (whole, rest) = text.as_chunks::<PAGE_BYTES>();

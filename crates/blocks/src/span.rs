@@ -12,7 +12,10 @@ use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{FileId, SpanDigest, VolumeId};
 
 use crate::scan::{Scan, TILE_BYTES, crc32c_by_pages};
-use crate::{Block, code, cross_checksum};
+use crate::{Block, code, cross_checksum, side_by_side};
+
+/// A thread codes this much of each block at a time.
+const STRIPE_BYTES: usize = 4 * TILE_BYTES;
 
 /// Every block of one span.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -130,20 +133,38 @@ fn add_parity(geometry: Geometry, blocks: &mut Vec<Bytes>) -> Vec<Scan> {
         blocks.extend(code::parity(geometry, blocks));
         return vec![Scan::of(&blocks[0])];
     }
-    let len = blocks[0].len();
-    let mut scans = Vec::from_iter((0..geometry.width()).map(|_| Scan::expecting(len)));
-    let (of_data, of_parity) = scans.split_at_mut(geometry.data());
+    let (len, mut scanned) = (blocks[0].len(), Vec::new());
     let parity = code::produce(geometry.parity(), len, |parity| {
-        for start in (0..len).step_by(TILE_BYTES) {
-            let tile = start..len.min(start + TILE_BYTES);
-            let data = Vec::from_iter(blocks.iter().map(|it| &it[tile.clone()]));
-            let mut parity = Vec::from_iter(parity.iter_mut().map(|it| &mut it[tile.clone()]));
-            code::encoder(geometry).multiply(&data, &mut parity);
-            of_data.iter_mut().zip(data).for_each(|(scan, tile)| scan.add(tile));
-            of_parity.iter_mut().zip(parity).for_each(|(scan, tile)| scan.add(tile));
-        }
+        let mut rests = Vec::from_iter(parity.iter_mut().map(|it| it.chunks_mut(STRIPE_BYTES)));
+        let stripes = (0..len).step_by(STRIPE_BYTES).map(|start| {
+            let data = blocks.iter().map(|it| &it[start..len.min(start + STRIPE_BYTES)]);
+            (Vec::from_iter(data), Vec::from_iter(rests.iter_mut().flat_map(Iterator::next)))
+        });
+        scanned = side_by_side::map(geometry.data() * len, stripes, |(data, mut parity)| {
+            code_stripe(geometry, &data, &mut parity)
+        });
     });
     blocks.extend(parity);
+    let join = |mut scans: Vec<Scan>, later: Vec<Scan>| {
+        scans.iter_mut().zip(later).for_each(|(scan, later)| scan.append(later));
+        scans
+    };
+    scanned.into_iter().reduce(join).expect("no block is empty")
+}
+
+/// Computes the same stretch of each parity block, tile by tile, and returns the scans of all blocks' stretches.
+fn code_stripe(geometry: Geometry, data: &[&[u8]], parity: &mut [&mut [u8]]) -> Vec<Scan> {
+    let len = data[0].len();
+    let mut scans = Vec::from_iter((0..geometry.width()).map(|_| Scan::expecting(len)));
+    let (of_data, of_parity) = scans.split_at_mut(geometry.data());
+    for start in (0..len).step_by(TILE_BYTES) {
+        let tile = start..len.min(start + TILE_BYTES);
+        let data = Vec::from_iter(data.iter().map(|it| &it[tile.clone()]));
+        let mut parity = Vec::from_iter(parity.iter_mut().map(|it| &mut it[tile.clone()]));
+        code::encoder(geometry).multiply(&data, &mut parity);
+        of_data.iter_mut().zip(data).for_each(|(scan, tile)| scan.add(tile));
+        of_parity.iter_mut().zip(parity).for_each(|(scan, tile)| scan.add(tile));
+    }
     scans
 }
 
@@ -200,4 +221,21 @@ pub fn pieces(span: SpanId, range: Range<usize>) -> impl Iterator<Item = Piece> 
         let bytes = within(range.start)..within(end);
         (!bytes.is_empty()).then_some(Piece { index, bytes })
     })
+}
+
+/// A storage node checks each block by itself, in order, so it would refuse stripes or fingerprints that were mixed up.
+#[test]
+fn a_span_that_is_coded_on_several_threads_is_accepted_by_its_disks() {
+    for (geometry, len) in [(Geometry::Narrow, 16 << 20), (Geometry::Wide, (13 << 20) + 12_345)] {
+        let mut bytes = vec![0; len];
+        blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+        let text = [Bytes::from(bytes)];
+        let span = CodedSpan::new(VolumeId(0), geometry, FileId([1; 16]), 0, &text).unwrap();
+        assert!(CodedSpan::matches(span.id(), &text));
+        for block in span.blocks() {
+            let (sums, data) = (block.sums().clone(), block.data().clone());
+            let checked = cross_checksum::verify(block.id(), sums, data, &span.cross_checksum);
+            assert!(checked.as_ref() == Ok(block), "{geometry:?}");
+        }
+    }
 }
