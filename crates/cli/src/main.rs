@@ -132,10 +132,10 @@ enum Command {
 
 impl Command {
     fn run(self, options: &Options) -> Result<()> {
-        use process::block_on;
+        use process::{block_on, block_on_all_cores};
         match self {
             Command::Put(command) => block_on(command.run(options)),
-            Command::Import(command) => block_on(command.run(options)),
+            Command::Import(command) => block_on_all_cores(command.run(options)),
             Command::Get(command) => block_on(command.run(options)),
             Command::Export(command) => block_on(command.run(options)),
             Command::Ls(command) => block_on(command.run(options)),
@@ -164,8 +164,8 @@ impl Command {
             Command::Top(command) => block_on(command.run(options)),
             Command::Status(command) => block_on(command.run(options)),
             Command::Console(command) => block_on(command.run(options)),
-            Command::S3(command) => block_on(command.run(options)),
-            Command::Bench(command) => block_on(command.run(options)),
+            Command::S3(command) => block_on_all_cores(command.run(options)),
+            Command::Bench(command) => block_on_all_cores(command.run(options)),
             Command::Demo(command) => block_on(command.run()),
             Command::Check(command) => block_on(command.run(options)),
             Command::Admin(command) => block_on(command.run(options)),

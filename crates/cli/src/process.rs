@@ -22,6 +22,9 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 const PURGE_DELAY_MS: c_long = 30_000;
 const SPARING_PURGE_DELAY_MS: c_long = 100;
 
+/// Each thread costs a short command 0.2 ms, and a large file moves no faster with more (journal/the-byte-path.md).
+const MAX_COMMAND_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+
 /// Room for as many connections as a server admits. It takes 256 KiB.
 const DESCRIPTORS_AHEAD: u64 = 1 << 15;
 
@@ -86,12 +89,19 @@ fn keep_freed_memory(delay_ms: c_long) {
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, delay_ms) }
 }
 
-/// Runs a command with a thread for each core.
+/// Runs a command with a thread for each core, up to [`MAX_COMMAND_THREADS`], unless tokio's own variable says how many.
 pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let threads = std::thread::available_parallelism().ok().map(|it| it.min(MAX_COMMAND_THREADS));
+    let is_chosen = std::env::var_os("TOKIO_WORKER_THREADS").is_some();
+    block_on_threads(threads.filter(|_| !is_chosen), command)
+}
+
+/// Runs a command that may keep a whole machine busy.
+pub fn block_on_all_cores(command: impl Future<Output = Result<()>>) -> Result<()> {
     block_on_threads(None, command)
 }
 
-/// Runs a command with that many threads.
+/// Runs a command with that many threads, or else one for each core.
 pub fn block_on_threads(
     threads: Option<NonZeroUsize>,
     command: impl Future<Output = Result<()>>,
