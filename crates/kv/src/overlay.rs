@@ -184,6 +184,10 @@ impl State for Overlay {
         self.dirty.write(key, write);
     }
 
+    fn note_absent(&mut self, key: &[u8]) {
+        self.below.note_absent(key);
+    }
+
     fn has_rows(&self, key: &[u8], rows: usize) -> bool {
         self.below.front(key).is_some_and(|front| {
             let Some(end) = &front.end else { return true };

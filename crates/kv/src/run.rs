@@ -30,6 +30,11 @@ pub fn head_of(key: &[u8]) -> Option<Head> {
     key.first_chunk().copied().filter(|head: &Head| head[0] & IN_RUN != 0)
 }
 
+/// Whether `key` is the head of a run, and no more.
+pub fn is_head(key: &[u8]) -> bool {
+    head_of(key).is_some_and(|head| head.len() == key.len())
+}
+
 /// Consecutive rows of a run, packed in key order.
 #[derive(Clone, Default)]
 pub struct Segment {

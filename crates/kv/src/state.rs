@@ -5,7 +5,8 @@ use std::ops::Bound::{Excluded, Included};
 
 use bytes::Bytes;
 
-use crate::ValueRef;
+use crate::run::is_head;
+use crate::{ValueRef, successor};
 
 /// The disk failed, or returned what was never written. The replica cannot be trusted after this.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -53,6 +54,10 @@ pub trait State {
 
     /// Changes what is at `key`.
     fn write(&mut self, key: &[u8], write: Write);
+
+    /// Says that there is no row at `key`, or none in the run if `key` is the head of one. That must be true. Memory then
+    /// answers for them, also once they have been written and flushed, until the cache needs the room.
+    fn note_absent(&mut self, _key: &[u8]) {}
 
     /// Whether a scan from `key` is known to find so many `rows` in memory, or else the end of its run.
     fn has_rows(&self, _key: &[u8], _rows: usize) -> bool {
@@ -112,5 +117,10 @@ impl State for MemoryState {
             Write::Delete => self.0.remove(key),
         };
         assert!(!is_new || old.is_none(), "only a new key is inserted");
+    }
+
+    fn note_absent(&mut self, key: &[u8]) {
+        let end = if is_head(key) { successor(key) } else { [key, &[0]].concat() };
+        assert!(self.scan(key, &end).next().is_none(), "a row is there");
     }
 }

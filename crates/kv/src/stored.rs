@@ -12,7 +12,7 @@ use crate::cache::{Cache, Key, Owner};
 use crate::front::Front;
 use crate::layer::Change;
 use crate::row::{Row, place_of};
-use crate::run::{Head, head_of};
+use crate::run::{Head, head_of, is_head};
 use crate::tables::Tables;
 use crate::{IN_RUN, KvError, Scan, Source, ValueRef};
 
@@ -82,6 +82,19 @@ impl Stored {
             Arc::make_mut(&mut front).note = Some(note());
             let _ = self.cache.runs.replace((self.owner, head), front, true);
         }
+    }
+
+    /// See [`State::note_absent`](crate::State::note_absent). If the store still has such a row, a layer hides it, and the
+    /// cache is told when that layer is flushed.
+    pub fn note_absent(&self, key: &[u8]) {
+        match head_of(key).filter(|_| is_head(key)) {
+            Some(head) => self.cache.runs.insert((self.owner, head), Arc::default()),
+            None => self.cache_row(key, None),
+        }
+    }
+
+    fn cache_row(&self, key: &[u8], value: Option<&[u8]>) {
+        self.cache.rows.insert(place_of(self.owner, key), Row::new(self.owner, key, value));
     }
 
     /// The value at `key`, or what to read for it.
@@ -209,9 +222,8 @@ impl Stored {
         for (key, value) in
             rewritten.filter(|&(key, value)| value.is_some() && head_of(key).is_none())
         {
-            let place = place_of(self.owner, key);
-            if !self.cache.rows.contains_key(&place) {
-                self.cache.rows.insert(place, Row::new(self.owner, key, value));
+            if !self.cache.rows.contains_key(&place_of(self.owner, key)) {
+                self.cache_row(key, value);
             }
         }
         for changes in changes.chunk_by(|(a, _), (b, _)| head_of(a) == head_of(b)) {
@@ -228,10 +240,7 @@ impl Stored {
     pub fn load_row(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
         let before = self.flushes();
         let value = self.source.get(&self.whole_key(key))?;
-        self.unless_flushed_since(before, || {
-            let row = Row::new(self.owner, key, value.as_deref());
-            self.cache.rows.insert(place_of(self.owner, key), row);
-        });
+        self.unless_flushed_since(before, || self.cache_row(key, value.as_deref()));
         if let (None, &[tag @ ..IN_RUN, _, ..]) = (&value, key)
             && !self.tables.is_known(tag)
         {

@@ -107,6 +107,11 @@ impl<K: Key, V: Value> Table<K, V> {
         state.write(&self.encode(key), Write::Delete);
     }
 
+    /// See [`State::note_absent`]. `key` is a whole key, or the id that a run begins with.
+    pub fn note_absent(&self, state: &mut dyn State, key: &impl Key) {
+        state.note_absent(&self.encode(key));
+    }
+
     /// See [`State::has_rows`].
     pub fn has_rows(&self, state: &dyn State, from: &impl Key, rows: usize) -> bool {
         state.has_rows(&self.encode(from), rows)

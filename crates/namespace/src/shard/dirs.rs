@@ -248,6 +248,9 @@ pub fn make(
     access: Access,
 ) {
     debug_assert!(!DIRS.scan(state, &dir, &()).any(|row| row.is_ok()), "{dir} is made twice");
+    // The first write to it would otherwise search the store for both.
+    DIRS.note_absent(state, &dir);
+    ENTRIES.note_absent(state, &dir);
     DIRS.insert(state, &dir, &empty(time, offset.date_of(time), parent, access));
 }
 

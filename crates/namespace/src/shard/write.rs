@@ -344,7 +344,7 @@ impl Shard {
             }
             Effect::MakeDir(dir, parent, access) => {
                 dirs::make(state, time, offset, dir, parent, access);
-                usage::open_account(state, dir)
+                usage::open_account(state, dir, access.uid)
             }
             Effect::Label(dir, quotas) => self.inherit_quotas(state, time, dir, quotas),
             Effect::SetQuota(dir, change) => self.set_quota(state, dir, change),

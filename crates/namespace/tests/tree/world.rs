@@ -82,6 +82,10 @@ impl State for CountingState {
         self.rows.write(key, write);
     }
 
+    fn note_absent(&mut self, key: &[u8]) {
+        self.rows.note_absent(key);
+    }
+
     fn detach(&self, _: &[u8]) -> Option<Box<dyn State + Send>> {
         self.detaches.then(|| Box::new(self.rows.clone()) as _)
     }

@@ -58,6 +58,10 @@ impl State for Watched<'_> {
         self.state.scan_since(from, to, time)
     }
 
+    fn note_absent(&mut self, key: &[u8]) {
+        self.state.note_absent(key);
+    }
+
     fn has_rows(&self, key: &[u8], rows: usize) -> bool {
         self.state.has_rows(key, rows)
     }
