@@ -94,6 +94,7 @@ impl Stored {
     }
 
     fn cache_row(&self, key: &[u8], value: Option<&[u8]>) {
+        key.first().inspect(|&&tag| self.tables.note_cached(tag));
         self.cache.rows.insert(place_of(self.owner, key), Row::new(self.owner, key, value));
     }
 
@@ -212,6 +213,9 @@ impl Stored {
         for &(key, value) in changes {
             if let (Some(&tag), Some(_)) = (key.first(), value) {
                 self.tables.note(tag, true);
+            }
+            if key.first().is_some_and(|&tag| !self.tables.may_be_cached(tag)) {
+                continue;
             }
             let place = place_of(self.owner, key);
             if self.cache.rows.contains_key(&place) {

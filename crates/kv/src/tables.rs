@@ -11,10 +11,18 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 pub struct Tables {
     found_empty: [AtomicU64; 4],
     has_had_rows: [AtomicU64; 4],
+    /// Those of which the cache has ever been given a single row.
+    was_cached: [AtomicU64; 4],
 }
 
 fn has(bits: &[AtomicU64; 4], tag: u8) -> bool {
     bits[usize::from(tag / 64)].load(Acquire) & 1 << (tag % 64) != 0
+}
+
+fn set(bits: &[AtomicU64; 4], tag: u8) {
+    if !has(bits, tag) {
+        bits[usize::from(tag / 64)].fetch_or(1 << (tag % 64), Release);
+    }
 }
 
 impl Tables {
@@ -28,9 +36,16 @@ impl Tables {
 
     /// A table that has had a row never counts as empty again, so the order of the notes does not matter.
     pub fn note(&self, tag: u8, has_rows: bool) {
-        let bits = if has_rows { &self.has_had_rows } else { &self.found_empty };
-        if !has(bits, tag) {
-            bits[usize::from(tag / 64)].fetch_or(1 << (tag % 64), Release);
-        }
+        set(if has_rows { &self.has_had_rows } else { &self.found_empty }, tag);
+    }
+
+    /// Must come before a row of the table enters the cache.
+    pub fn note_cached(&self, tag: u8) {
+        set(&self.was_cached, tag);
+    }
+
+    /// Whether the cache may have a row of the table. Half of the rows of a flush are history, which is seldom read.
+    pub fn may_be_cached(&self, tag: u8) -> bool {
+        has(&self.was_cached, tag)
     }
 }
