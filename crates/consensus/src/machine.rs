@@ -14,6 +14,10 @@ pub trait Machine: Send + Sync + Sized + 'static {
     /// Reads a command as it was proposed for `group`.
     fn decode(group: GroupId, command: &[u8]) -> Result<Self::Command, KvError>;
 
+    /// Says that nobody here waits for the command's output, as on every replica but its proposer's. The machine may then
+    /// leave out work that only the output needs. Its state must come out the same.
+    fn forgo_output(_command: &mut Self::Command) {}
+
     /// Whether a command takes some microseconds, if memory has its rows. No other is applied on the driver's task.
     fn is_brief(_command: &Self::Command) -> bool {
         true

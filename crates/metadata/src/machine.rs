@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_kv::{KvError, State};
+use tidewater_namespace::shard::Audience;
 use tidewater_namespace::{Coordinator, Registry, Shard, coordinator, registry, shard};
 use tidewater_protocol::format::Level;
 use tidewater_protocol::{ClusterMap, GroupId, Time, codec};
@@ -29,7 +30,7 @@ pub enum Kind {
 }
 
 pub enum Command {
-    Shard(Logged<shard::Command>),
+    Shard(Logged<shard::Command>, Audience),
     Coordinator(Logged<coordinator::Command>),
     Registry(Box<Logged<registry::Command>>),
 }
@@ -66,15 +67,21 @@ impl tidewater_consensus::Machine for Machine {
 
     fn decode(group: GroupId, command: &[u8]) -> Result<Command, KvError> {
         match group {
-            GroupId::Shard(_) => decode(command).map(Command::Shard),
+            GroupId::Shard(_) => decode(command).map(|it| Command::Shard(it, Audience::Proposer)),
             GroupId::Coordinator => decode(command).map(Command::Coordinator),
             GroupId::Registry => decode(command).map(Box::new).map(Command::Registry),
         }
     }
 
+    fn forgo_output(command: &mut Command) {
+        if let Command::Shard(_, audience) = command {
+            *audience = Audience::Nobody;
+        }
+    }
+
     fn is_brief(command: &Command) -> bool {
         match command {
-            Command::Shard(logged) => logged.command.is_brief(),
+            Command::Shard(logged, _) => logged.command.is_brief(),
             Command::Coordinator(logged) => logged.command.is_brief(),
             Command::Registry(_) => true,
         }
@@ -83,7 +90,9 @@ impl tidewater_consensus::Machine for Machine {
     /// The registry has all of its state in memory.
     fn rehearse(&self, state: &dyn State, now: Time, command: &Command) -> Result<bool, KvError> {
         match (&self.kind, command) {
-            (Kind::Shard(it), Command::Shard(logged)) => it.rehearse(state, now, &logged.command),
+            (Kind::Shard(it), Command::Shard(logged, audience)) => {
+                it.rehearse(state, now, &logged.command, *audience)
+            }
             (Kind::Coordinator(it), Command::Coordinator(logged)) => {
                 it.rehearse(state, now, &logged.command)
             }
@@ -100,14 +109,14 @@ impl tidewater_consensus::Machine for Machine {
     ) -> Result<Output, KvError> {
         let level = &self.level;
         match (&mut self.kind, command) {
-            (Kind::Shard(it), Command::Shard(Logged { offset, command, raise_to })) => {
+            (Kind::Shard(it), Command::Shard(Logged { offset, command, raise_to }, audience)) => {
                 // A rise to level 1 is in logs that an earlier release has applied, and must do only what it did there.
                 let leaves_first = raise_to > Level(1) && level.get() == Level::FIRST;
                 level.apply(&mut self.index.watch(state, &self.feeds), raise_to, |state| {
                     if leaves_first {
                         it.begin_counting_links(state, *now)?;
                     }
-                    it.apply(state, now, offset, command).map(Output::Shard)
+                    it.apply_for(audience, state, now, offset, command).map(Output::Shard)
                 })
             }
             (Kind::Coordinator(it), Command::Coordinator(Logged { offset, command, raise_to })) => {

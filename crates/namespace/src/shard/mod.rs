@@ -160,6 +160,15 @@ pub enum Output {
     Done,
 }
 
+/// Who gets a command's [`Output`]. The shard's state does not depend on it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Audience {
+    /// The leader that proposed it.
+    Proposer,
+    /// So it is on all other replicas, which need not gather the facts of a vote.
+    Nobody,
+}
+
 /// The part of a shard that is also kept in memory. All of it can be loaded from the shard's keys.
 #[derive(Debug)]
 pub struct Shard {
@@ -204,6 +213,18 @@ impl Shard {
         offset: DateOffset,
         command: Command,
     ) -> Result<Output, KvError> {
+        self.apply_for(Audience::Proposer, state, now, offset, command)
+    }
+
+    /// Like [`Shard::apply`]. For [`Audience::Nobody`] the output may lack votes.
+    pub fn apply_for(
+        &mut self,
+        audience: Audience,
+        state: &mut dyn State,
+        now: &mut Time,
+        offset: DateOffset,
+        command: Command,
+    ) -> Result<Output, KvError> {
         self.files.begin_command(self.intents.locks().shared_records());
         self.leases.discount_outage(state, *now);
         Ok(match command {
@@ -219,7 +240,7 @@ impl Shard {
                 self.mutate(state, *now, offset, &(*old).into(), true)?
             }
             Command::Decline(id, no) => self.decline(state, *now, &id, no)?,
-            Command::Steps(steps) => Output::Votes(self.take_steps(state, now, steps)?),
+            Command::Steps(steps) => Output::Votes(self.take_steps(state, now, steps, audience)?),
             Command::Upkeep(task) => {
                 Output::Fenced(self.files.upkeep(state, *now, task, self.intents.locks())?)
             }

@@ -9,7 +9,7 @@ use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::write::{Mutation, NewFile, Onto, Op};
 use tidewater_protocol::{DirId, Entry, Name, Time};
 
-use super::{Command, Shard, dirs, history, usage};
+use super::{Audience, Command, Shard, dirs, history, usage};
 use crate::{level, tally};
 
 impl Command {
@@ -28,11 +28,12 @@ impl Shard {
         state: &dyn State,
         now: Time,
         command: &Command,
+        audience: Audience,
     ) -> Result<bool, KvError> {
         match command {
             Command::Write { mutation, .. } => self.rehearse_write(state, now, mutation),
             Command::Decline(id, _) => self.outcomes.recall(state, id, now).map(|_| true),
-            Command::Steps(steps) => self.rehearse_steps(state, steps),
+            Command::Steps(steps) => self.rehearse_steps(state, steps, audience),
             Command::Tick(_) | Command::Relayed(_) | Command::AddUptime { .. } => Ok(true),
             Command::Upkeep(Task::Done(region, done)) => {
                 self.files.rehearse_finishing(state, *region, &done.chores).map(|()| true)
@@ -76,7 +77,12 @@ impl Shard {
         Ok(is_all)
     }
 
-    fn rehearse_steps(&self, state: &dyn State, steps: &Steps) -> Result<bool, KvError> {
+    fn rehearse_steps(
+        &self,
+        state: &dyn State,
+        steps: &Steps,
+        audience: Audience,
+    ) -> Result<bool, KvError> {
         let mut is_all = steps.sweep.is_none();
         // A directory that grows large begins its index only at a level that has one.
         if !steps.settles.is_empty() {
@@ -89,6 +95,9 @@ impl Shard {
             for effect in &settle.effects {
                 is_all &= self.rehearse_effect(state, settle, effect)?;
             }
+        }
+        if audience == Audience::Nobody {
+            return Ok(is_all);
         }
         for lock in steps.prepares.iter().flat_map(|prepare| &prepare.locks) {
             match lock {

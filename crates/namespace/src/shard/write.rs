@@ -13,8 +13,8 @@ use tidewater_protocol::write::{Mutation, Op, Removed, RequestId};
 use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId, codec};
 
 use super::{
-    Output, Shard, conditions, dirs, history, links, long_joins, receipts, successors, tails,
-    unfinished, usage,
+    Audience, Output, Shard, conditions, dirs, history, links, long_joins, receipts, successors,
+    tails, unfinished, usage,
 };
 use crate::coordinator::shard_of_lock;
 use crate::rules::{self, OpContext, Plan};
@@ -145,6 +145,7 @@ impl Shard {
         state: &mut dyn State,
         now: &mut Time,
         steps: Steps,
+        audience: Audience,
     ) -> Result<Vec<Vote>, KvError> {
         let is_in_order = self.intents.admit(state, &steps);
         for mut settle in steps.settles {
@@ -175,6 +176,7 @@ impl Shard {
         let mut vote_bytes = 0;
         for prepare in steps.prepares.iter().filter(|_| is_in_order) {
             if let Some(time) = self.intents.prepare(state, prepare, *now)
+                && audience == Audience::Proposer
                 && vote_bytes < FULL_VOTES_BYTES
             {
                 let mut facts = self.facts(state, *now, &prepare.locks)?;

@@ -158,7 +158,7 @@ impl World {
         let mut shard = self.shard(id);
         let Replica { state, now } = &mut self.shards[id];
         *now = now.next();
-        state.rehearse(|state| shard.rehearse(state, *now, &command));
+        state.rehearse(|state| shard.rehearse(state, *now, &command, shard::Audience::Proposer));
         let output = shard.apply(state, now, DateOffset::default(), command).unwrap();
         state.is_rehearsed = false;
         self.count_rows(id);
