@@ -72,6 +72,14 @@ impl Layer {
         self.keys * CHANGE_OVERHEAD_BYTES + self.records.size_bytes()
     }
 
+    /// Starts to load what any write touches into the processor's cache.
+    pub fn prefetch(&self) {
+        if self.keys > 0 {
+            self.records.prefetch_end();
+            self.orders.iter().for_each(Order::prefetch_end);
+        }
+    }
+
     pub fn write(&mut self, key: &[u8], write: Write) {
         let (value, is_new) = match write {
             Write::Put(value) => (Some(value), false),
@@ -114,6 +122,7 @@ impl Layer {
 
     /// The records of all changes, in key order.
     pub fn all(&self) -> Vec<RecordId> {
+        self.records.prefetch_all();
         let mut all = Vec::with_capacity(self.orders.iter().map(Order::len).sum());
         self.orders.iter().for_each(|order| all.extend(order.range(&self.records, &[], None)));
         all

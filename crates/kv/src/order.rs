@@ -61,6 +61,11 @@ impl Order {
         self.sorted.len() + self.unsorted.len()
     }
 
+    /// Starts to load the place of the next few keys into the processor's cache.
+    pub fn prefetch_end(&self) {
+        tidewater_buffers::prefetch_address(self.unsorted.as_ptr_range().end.cast::<[Key; 4]>());
+    }
+
     /// `record` has `key`.
     pub fn add(&mut self, records: &Records, key: &[u8], record: RecordId) {
         self.unsorted.push(Key { prefix: prefix_of(key), record });

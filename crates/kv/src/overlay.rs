@@ -85,6 +85,13 @@ impl Overlay {
         self.below.may_wait()
     }
 
+    /// Starts to load what any command touches into the processor's cache.
+    pub fn prefetch(&self) {
+        self.dirty.prefetch();
+        tidewater_buffers::prefetch(&*self.flushing);
+        tidewater_buffers::prefetch(&*self.below);
+    }
+
     /// About how much memory the writes since the last flush began take. Only a flush lowers it.
     pub fn dirty_bytes(&self) -> usize {
         self.dirty.size_bytes()

@@ -4,6 +4,14 @@
 //! processor's cache at every step. A *record* is a header, a key, and room for a value. The three lie together, so
 //! that a read which has compared the key has most of the value at hand.
 
+use tidewater_buffers::{prefetch, prefetch_address};
+
+/// About what a common command adds.
+const COMMAND_BYTES: usize = 512;
+
+/// Half of a common second-level cache.
+const MAX_PREFETCHED_BYTES: usize = 512 << 10;
+
 /// Records and values begin at multiples of this, so that 32 bits can name a place in 32 GiB.
 const UNIT_BYTES: usize = 8;
 
@@ -37,6 +45,16 @@ impl Records {
 
     pub fn size_bytes(&self) -> usize {
         self.0.len()
+    }
+
+    /// Starts to load the place of the next records into the processor's cache.
+    pub fn prefetch_end(&self) {
+        prefetch_address(self.0.as_ptr_range().end.cast::<[u8; COMMAND_BYTES]>());
+    }
+
+    /// The same for all that there are, before they are visited in another order.
+    pub fn prefetch_all(&self) {
+        prefetch(&self.0[..self.0.len().min(MAX_PREFETCHED_BYTES)]);
     }
 
     pub fn add(&mut self, (key, value): Change) -> RecordId {
