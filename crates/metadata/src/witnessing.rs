@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_protocol::witness::{BriefWitness, Milestones, Testimony};
-use tidewater_protocol::{GroupId, HashSet, NodeKind};
+use tidewater_protocol::{GroupId, HashMap, HashSet, NodeId, NodeKind};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -62,6 +62,7 @@ pub async fn run(node: Arc<Node>) {
     let (mut map_version, mut witnesses) = (0, Vec::new());
     // They stay here until a witness has heard of them.
     let (mut groups, mut first_try) = (HashSet::default(), None);
+    let mut told = Told::default();
     loop {
         has_news.notified().await;
         let number = {
@@ -81,7 +82,7 @@ pub async fn run(node: Arc<Node>) {
             continue;
         };
         let began = *first_try.get_or_insert_with(Instant::now);
-        let news = BriefWitness(testimony(&node, &groups));
+        let news = BriefWitness(told.news_for(witness, committed(&node, &groups)));
         let mut call = pin!(node.call_node(witness, &news));
         let (has_heard, is_prompt) = match timeout(TIMEOUT, &mut call).await {
             Ok(reply) => (reply.is_ok(), reply.is_ok()),
@@ -93,6 +94,7 @@ pub async fn run(node: Arc<Node>) {
         (turn, failures) =
             (turn + usize::from(!is_prompt), if has_heard { 0 } else { failures + 1 });
         if is_prompt {
+            told.handle_heard(witness, &news.0);
             heard.send_replace(number);
         }
         if has_heard {
@@ -111,14 +113,61 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// A transaction has entries in the logs of its shards too, and only its driver knows which those are.
-fn testimony(node: &Node, deciding: &HashSet<GroupId>) -> Testimony {
+fn committed(node: &Node, deciding: &HashSet<GroupId>) -> impl Iterator<Item = (GroupId, Entry)> {
     let has_transaction = deciding.contains(&GroupId::Coordinator);
-    let groups = node.shards.groups().filter(|group| has_transaction || deciding.contains(group));
-    let groups = groups.filter_map(|group| {
-        Some((
-            group,
-            Milestones { committed: node.host.committed_in(group)?, ..Default::default() },
-        ))
-    });
-    Testimony { groups: groups.collect(), ..Testimony::default() }
+    let groups = node.shards.groups().filter(move |it| has_transaction || deciding.contains(it));
+    groups.filter_map(|group| Some((group, node.host.committed_in(group)?)))
+}
+
+/// A term and an index.
+type Entry = (u64, u64);
+
+/// What the witness has been told in an unbroken series of calls. Under load a transaction's call comes every few
+/// milliseconds, and few of the hundreds of groups have moved since the last.
+#[derive(Default)]
+struct Told {
+    /// Who heard the last call, and when. Nothing while a call is under way, so one that fails ends the series.
+    last: Option<(NodeId, Instant)>,
+    groups: HashMap<GroupId, Entry>,
+}
+
+impl Told {
+    fn news_for(
+        &mut self,
+        witness: NodeId,
+        committed: impl Iterator<Item = (GroupId, Entry)>,
+    ) -> Testimony {
+        // After a longer gap the witness may have restarted, with no call failing.
+        if !self.last.take().is_some_and(|(node, at)| node == witness && at.elapsed() < TIMEOUT) {
+            self.groups.clear();
+        }
+        let news = committed.filter(|(group, entry)| self.groups.get(group) != Some(entry));
+        let news = news.map(|(it, committed)| (it, Milestones { committed, ..Default::default() }));
+        Testimony { groups: news.collect(), ..Testimony::default() }
+    }
+
+    fn handle_heard(&mut self, witness: NodeId, news: &Testimony) {
+        self.last = Some((witness, Instant::now()));
+        self.groups.extend(news.groups.iter().map(|(&group, it)| (group, it.committed)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_is_told_everything_again_unless_it_has_just_heard_it() {
+    let mut told = Told::default();
+    let mut call = async |gap, witness, index, is_heard| {
+        tokio::time::advance(gap).await;
+        let committed = [(GroupId::Coordinator, (1, index)), (GroupId::Registry, (1, 1))];
+        let news = told.news_for(NodeId(witness), committed.into_iter());
+        if is_heard {
+            told.handle_heard(NodeId(witness), &news);
+        }
+        news.groups.len()
+    };
+    assert_eq!(call(Duration::ZERO, 1, 1, true).await, 2);
+    assert_eq!(call(Duration::ZERO, 1, 2, true).await, 1);
+    assert_eq!(call(Duration::ZERO, 2, 2, true).await, 2, "another witness");
+    assert_eq!(call(TIMEOUT, 2, 2, true).await, 2, "it may have restarted");
+    assert_eq!(call(Duration::ZERO, 2, 3, false).await, 1);
+    assert_eq!(call(Duration::ZERO, 2, 3, true).await, 2, "the last call failed");
 }
