@@ -77,6 +77,15 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
             Step::Delete(key) => {
                 state.write(&key, Write::Delete);
                 model.write(&key, Write::Delete);
+                // The store may still have the row, and a flush of it may be under way.
+                if key.len() % 2 == 0 {
+                    state.note_absent(&key);
+                }
+                if let Some(head) = key.get(..9).filter(|head| head[0] & IN_RUN != 0)
+                    && model.scan(head, &successor(head)).next().is_none()
+                {
+                    state.note_absent(head);
+                }
             }
             Step::Read(from, to) => {
                 assert_eq!(state.get(&from).unwrap(), model.get(&from).unwrap());
@@ -222,4 +231,27 @@ fn one_fetch_brings_all_that_a_read_has_missed() {
 
     read().unwrap_err().fetch().unwrap();
     assert_eq!(read().ok(), Some([true; 2]));
+}
+
+#[test]
+fn what_was_noted_absent_stays_in_memory_through_a_flush() {
+    let directory = TempDir::new().unwrap();
+    let store = open(&directory);
+    let mut state = Overlay::new(store.clone(), Arc::new(Cache::new(1 << 20)), PREFIX.into());
+    let head = [IN_RUN, 0, 0, 0, 0, 0, 0, 0, 1];
+    let [written, missing] = [b"a", b"b"].map(|name| [&head[..], name].concat());
+    for key in [&head[..], b"row"] {
+        state.note_absent(key);
+    }
+    for key in [&written[..], b"row", b"other"] {
+        state.write(key, Write::Insert(b"value"));
+    }
+    let (changes, mut batch) = (state.begin_flush(1), Batch::new());
+    changes.add_to(&mut batch);
+    store.write(batch, false).unwrap();
+    changes.written();
+    state.end_flush();
+    let known = [&written[..], &missing, b"row", b"other"]
+        .map(|key| state.get_in_memory(key).map(|value| value.is_some()));
+    assert_eq!(known, [Some(true), Some(false), Some(true), None]);
 }

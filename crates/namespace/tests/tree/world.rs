@@ -155,14 +155,34 @@ impl World {
     }
 
     pub fn on_shard(&mut self, id: usize, command: shard::Command) -> shard::Output {
+        let followed = self.follow(id, &command);
         let mut shard = self.shard(id);
         let Replica { state, now } = &mut self.shards[id];
         *now = now.next();
         state.rehearse(|state| shard.rehearse(state, *now, &command, shard::Audience::Proposer));
         let output = shard.apply(state, now, DateOffset::default(), command).unwrap();
         state.is_rehearsed = false;
+        assert!(followed.is_none_or(|it| it.0 == state.rows && it.1 == *now), "a follower differs");
         self.count_rows(id);
         output
+    }
+
+    /// What a replica that gathers no votes makes of steps, if the shard is small enough to copy.
+    fn follow(&self, id: usize, command: &shard::Command) -> Option<(MemoryState, Time)> {
+        let Replica { state, now } = &self.shards[id];
+        if !matches!(command, shard::Command::Steps(_))
+            || state.rows.scan(&[], &[u8::MAX]).nth(100).is_some()
+        {
+            return None;
+        }
+        let (mut state, mut now) = (state.clone(), now.next());
+        let mut shard = Shard::load(ShardId(id as u16), &self.map, &state).unwrap();
+        let nobody = shard::Audience::Nobody;
+        state.rehearse(|state| shard.rehearse(state, now, command, nobody));
+        shard
+            .apply_for(nobody, &mut state, &mut now, DateOffset::default(), command.clone())
+            .unwrap();
+        Some((state.rows, now))
     }
 
     fn count_rows(&self, id: usize) {

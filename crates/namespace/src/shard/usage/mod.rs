@@ -226,9 +226,9 @@ fn change_total(
 
 /// Gives a new directory its row. That spares its first write a search of the disk, and its `owner`'s first removal too.
 pub(super) fn open_account(state: &mut dyn State, dir: DirId, owner: u32) -> Result<(), KvError> {
-    ACCOUNTS.note_absent(state, &dir);
     purging::HISTORIES.note_absent(state, &(owner, dir));
     if is_counted(state)? {
+        ACCOUNTS.note_absent(state, &dir);
         ACCOUNTS.put(state, &dir, &Account::default());
     }
     Ok(())
