@@ -320,6 +320,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
                 let (parent, access) = (DirId::ROOT, *access);
                 let dir = Dir { parent, access, broke: time, changed: time, placed: time };
                 DIRS.put(state, id, &Some(dir));
+                CHILDREN.note_absent(state, id);
             }
             Effect::Put(parent, name, Entry::Directory(id)) => {
                 CHILDREN.put(state, &(*parent, name.clone()), &Timed { time, value: *id });
