@@ -114,7 +114,9 @@ impl Replica {
             let (shard, state) = &mut self.shards[usize::from(id.0)];
             let command = codec::decode(entry).unwrap();
             self.now = self.now.next();
-            rehearse(state, |state| shard.rehearse(state, self.now, &command));
+            rehearse(state, |state| {
+                shard.rehearse(state, self.now, &command, shard::Audience::Proposer)
+            });
             shard.apply(state, &mut self.now, DateOffset::default(), command).unwrap()
         };
         let outputs = entries.iter().map(apply).collect();
