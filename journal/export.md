@@ -2,7 +2,7 @@
 
 ## The problem
 
-A [backup](../docs/README.md) of the metadata needs the storage nodes. Some data must outlive those too, on another system, and `get -r` is no tool for that: it keeps no owner, time, link or attribute,
+A [backup](../docs/running/backup.md) of the metadata needs the storage nodes. Some data must outlive those too, on another system, and `get -r` is no tool for that: it keeps no owner, time, link or attribute,
 holds the whole tree in memory, and copies everything each time. `backup get` needs the same local side, with no cluster to ask.
 
 ## What was chosen

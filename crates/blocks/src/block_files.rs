@@ -88,6 +88,11 @@ impl BlockFiles {
         })
     }
 
+    /// Has `make` put the whole file of a block at its path.
+    pub fn adopt(&self, block: BlockId, make: impl Fn(&str) -> io::Result<()>) -> io::Result<()> {
+        self.make_dir_once(block.span.volume).and_then(|()| make(&path_of(block)))
+    }
+
     pub fn remove(&self, block: BlockId) -> io::Result<bool> {
         forgive(ErrorKind::NotFound, self.files.remove(&path_of(block)).map(|()| true))
     }

@@ -6,10 +6,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_protocol::block::{BlockId, BlockServiceError, Listing, PAGE_BYTES};
+use tidewater_protocol::block::{BlockId, BlockServiceError, Listing, PAGE_BYTES, SpanId};
 use tidewater_protocol::format::Level;
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::volume::Epoch;
@@ -19,6 +20,7 @@ use tidewater_protocol::{ClusterId, DiskId, Time, VolumeId};
 use crate::epochs::Epochs;
 use crate::file_system::forgive;
 use crate::generation::GenerationFile;
+use crate::kept::Kept;
 use crate::pages::Extent;
 use crate::space::Space;
 use crate::store::{MAX_PACKED_BLOCKS, Store, cost_bytes};
@@ -33,6 +35,9 @@ const LOCKS: usize = 4096;
 /// Writers wait for an erasure, so a long one is done this many blocks at a time.
 const ERASED_AT_ONCE: usize = 64;
 
+/// The same for a disk that spins and keeps them. It may have to copy 4 MiB for each, in 60 ms.
+const COPIED_AT_ONCE: usize = 8;
+
 /// The file that tries whether a device works, and what is in it. Zeros need not reach the device.
 pub(crate) const PROBE: &str = "probe";
 const PROBE_BYTE: u8 = 0x5a;
@@ -42,6 +47,7 @@ pub struct Disk {
     identity: identity::Identity,
     files: Arc<dyn FileSystem>,
     store: Store,
+    kept: Kept,
     epochs: Epochs,
     generation: GenerationFile,
     space: Space,
@@ -78,11 +84,13 @@ impl Disk {
         let generation = GenerationFile::open(files.clone())?;
         let space = Space::new(cap_bytes);
         let store = Store::open(files.clone(), MAX_PACKED_BLOCKS, &space)?;
+        let kept = Kept::open(files.clone(), &space)?;
         let locks = (0..LOCKS).map(|_| Mutex::default()).collect();
         Ok(Disk {
             identity,
             files,
             store,
+            kept,
             epochs,
             generation,
             space,
@@ -92,6 +100,27 @@ impl Disk {
             probing: Mutex::default(),
             testifying: Mutex::default(),
         })
+    }
+
+    /// Has it keep each block that is erased or overwritten, for that much of the time that [`Disk::tick`] counts.
+    pub fn keeping_erased(mut self, keep_for: Option<Duration>) -> Disk {
+        self.kept.keep_for = keep_for;
+        self
+    }
+
+    /// What was given to [`Disk::keeping_erased`]. This does not block.
+    pub fn keep_erased(&self) -> Option<Duration> {
+        self.kept.keep_for
+    }
+
+    /// How long to wait before the next [`Disk::tick`], unless it keeps nothing and never will. This does not block.
+    pub fn tick_period(&self) -> Option<Duration> {
+        self.kept.tick_period()
+    }
+
+    /// Durably notes that it has run for one such `period` since the last call, and gives up the kept blocks whose time is up.
+    pub fn tick(&self, period: Duration) -> Result<(), BlockServiceError> {
+        self.attempt(|| self.kept.tick(period, &self.space))
     }
 
     /// Its id. This does not block.
@@ -215,11 +244,19 @@ impl Disk {
     pub fn replace(&self, block: &Block, epoch: Epoch) -> Result<(), BlockServiceError> {
         let (id, _turn) = (block.id(), self.lock([block.id()]));
         self.epochs.admit(id.span.volume, epoch)?;
+        let slack = |usage: Usage| usage.capacity_bytes.saturating_sub(usage.used_bytes);
         if self.attempt(|| self.store.contains(id))? {
+            if self.kept.keep_for.is_some()
+                && let Some(old) = self.worth_keeping(id)?.filter(|old| old != block)
+            {
+                if slack(self.attempt(|| self.measure())?) < cost_bytes(id) {
+                    return Err(BlockServiceError::Full);
+                }
+                self.add_kept(&[old], &[])?;
+            }
             self.attempt(|| self.store.put(&[block]))?;
         } else {
             self.attempt(|| self.measure())?;
-            let slack = |usage: Usage| usage.capacity_bytes.saturating_sub(usage.used_bytes);
             self.space.take(id, slack)?;
             self.add(&[block])?;
         }
@@ -342,12 +379,68 @@ impl Disk {
         // Blocks that are of an age mostly share a segment.
         let mut blocks = Vec::from_iter(blocks);
         blocks.sort_by_key(|block| block.span.file);
-        for some in blocks.chunks(ERASED_AT_ONCE) {
+        let keeps = self.kept.keep_for.is_some();
+        let is_slow = keeps && self.store.spins.load(Relaxed);
+        for some in blocks.chunks(if is_slow { COPIED_AT_ONCE } else { ERASED_AT_ONCE }) {
             let _turns = self.lock(some.iter().copied());
+            if keeps {
+                self.keep(some)?;
+            }
             let gone = |block| self.space.give_back(block);
             self.attempt(|| self.store.remove(some, gone))?;
         }
         volumes.into_iter().try_for_each(|volume| self.attempt(|| self.store.sync_volume(volume)))
+    }
+
+    /// Durably keeps those of `blocks` that are there. The caller holds their locks.
+    fn keep(&self, blocks: &[BlockId]) -> Result<(), BlockServiceError> {
+        let (mut copies, mut linked) = (Vec::new(), Vec::new());
+        for &id in blocks {
+            if !self.attempt(|| self.store.contains(id))? {
+                continue;
+            }
+            match !self.store.is_packed(id) && self.attempt(|| self.kept.can_link(id))? {
+                true => linked.push(id),
+                false => copies.extend(self.worth_keeping(id)?),
+            }
+        }
+        self.add_kept(&copies, &linked)
+    }
+
+    fn add_kept(&self, copies: &[Block], linked: &[BlockId]) -> Result<(), BlockServiceError> {
+        let spins = self.store.spins.load(Relaxed);
+        self.attempt(|| self.kept.add((copies, linked), spins, &self.space))
+    }
+
+    /// A block that is there, unless it is damaged or forged. One error of the device looks like damage, so it is read twice.
+    fn worth_keeping(&self, id: BlockId) -> Result<Option<Block>, BlockServiceError> {
+        match self.read_authentic(id).or_else(|_| self.read_authentic(id)) {
+            Err(BlockServiceError::Damaged) => Ok(None),
+            read => read.map(Some),
+        }
+    }
+
+    fn read_authentic(&self, id: BlockId) -> Result<Block, BlockServiceError> {
+        let (sums, data) = self.read(id, id.span.pages())?;
+        Block::check_authentic(id, sums, data)
+    }
+
+    /// Reads a whole block that matches its span's digest, even if that is only kept.
+    pub fn read_even_if_erased(&self, id: BlockId) -> Result<Block, BlockServiceError> {
+        // A block is kept before it is erased, so in this order it is not missed.
+        match self.read_authentic(id) {
+            Err(BlockServiceError::Invalid) => Err(BlockServiceError::Invalid),
+            read => read.or_else(|refusal| self.kept.read(id).ok_or(refusal)),
+        }
+    }
+
+    /// The blocks of a span that it has or keeps, sound or not.
+    pub fn find_even_if_erased(
+        &self,
+        span: SpanId,
+    ) -> Result<BTreeSet<BlockId>, BlockServiceError> {
+        let live = self.attempt(|| self.store.blocks_of(span))?;
+        Ok(live.into_iter().chain(self.attempt(|| self.kept.blocks_of(span))?).collect())
     }
 
     /// Durably refuses writes to `volume` under any epoch before this one. Returns the epoch that is

@@ -45,6 +45,9 @@ pub trait FileSystem: Send + Sync + 'static {
     /// Atomically renames a file within its directory, in place of any that has the new name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Gives a file a second name, which must be free, and may be in another directory.
+    fn link(&self, from: &str, to: &str) -> io::Result<()>;
+
     /// Removes a file.
     fn remove(&self, path: &str) -> io::Result<()>;
 
@@ -180,6 +183,10 @@ impl FileSystem for LocalDirectory {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         Ok(rustix::fs::renameat(&self.locked, from, &self.locked, to)?)
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        Ok(rustix::fs::linkat(&self.locked, from, &self.locked, to, AtFlags::empty())?)
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {

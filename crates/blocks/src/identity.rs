@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::format::{DISK_FORMAT, Level, OLDEST_DISK_FORMAT};
 use tidewater_protocol::{ClusterId, DiskId};
 
-use crate::{FileSystem, Wait, block_files, disk, epochs, packs, scrub_times, testimony};
+use crate::{FileSystem, Wait, block_files, disk, epochs, kept, packs, scrub_times, testimony};
 
 /// A file that the node may keep on a disk, which is none of the disk's business.
 pub const REVOKED_FILE: &str = "revoked";
@@ -83,7 +83,7 @@ pub(crate) fn establish(
     let names = files.list(".")?;
     let mut marks = names.iter().filter(|name| name.starts_with(PREFIX));
     let is_stray = |name: &&String| {
-        let dirs = [block_files::DIR, packs::DIR, epochs::DIR, "lost+found"];
+        let dirs = [block_files::DIR, packs::DIR, epochs::DIR, kept::DIR, "lost+found"];
         let files = [scrub_times::FILE, scrub_times::UNFINISHED, REVOKED_FILE, disk::PROBE];
         ![&dirs[..], &files, &testimony::FILES].concat().contains(&name.as_str())
     };

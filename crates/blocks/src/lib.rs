@@ -4,7 +4,7 @@
 //! * A [cross-checksum](cross_checksum) holds a writer to one text for each span.
 //! * [`Pages`] are bytes of a block that are known to match their checksums. A reader also [authenticates](Pages::authenticate) them.
 //! * A [`Disk`] keeps blocks within its cap, and enforces epochs. It packs the short ones into
-//!   [segments](segment), and touches nothing except through a [`FileSystem`].
+//!   [segments](segment), and touches nothing except through a [`FileSystem`]. It can keep erased blocks for a time.
 
 mod block_files;
 mod code;
@@ -20,6 +20,7 @@ mod generation;
 mod gfni;
 mod hash_tree;
 mod identity;
+mod kept;
 mod layout;
 pub mod name;
 mod packs;
@@ -31,6 +32,7 @@ pub mod segment;
 mod space;
 mod span;
 mod store;
+mod subdirectory;
 mod sweep_mark;
 pub mod testimony;
 

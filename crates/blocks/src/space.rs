@@ -23,6 +23,8 @@ pub struct Usage {
     pub used_bytes: u64,
     /// How much of that is in volumes of copies.
     pub copies_bytes: u64,
+    /// How much of what is used is in blocks that are erased, and only kept.
+    pub kept_bytes: u64,
     /// What writers may still add. Repair may go on beyond that, up to the capacity.
     pub room_bytes: u64,
 }
@@ -32,19 +34,30 @@ pub(crate) struct Space {
     cap_bytes: u64,
     used_bytes: AtomicU64,
     copies_bytes: AtomicU64,
+    /// These are not among the `used_bytes` here.
+    kept_bytes: AtomicU64,
     /// What the device had available when it was last asked.
     device_bytes: AtomicU64,
 }
 
 impl Space {
     pub fn new(cap_bytes: u64) -> Space {
-        Space { cap_bytes, used_bytes: 0.into(), copies_bytes: 0.into(), device_bytes: 0.into() }
+        let [used_bytes, copies_bytes, kept_bytes, device_bytes] = Default::default();
+        Space { cap_bytes, used_bytes, copies_bytes, kept_bytes, device_bytes }
     }
 
     /// Counts a block that is there already.
     pub fn count(&self, block: BlockId) {
         self.used_bytes.fetch_add(cost_bytes(block), Relaxed);
         self.copies_bytes.fetch_add(cost_as_copy(block), Relaxed);
+    }
+
+    pub fn count_kept(&self, bytes: u64) {
+        self.kept_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn release_kept(&self, bytes: u64) {
+        self.kept_bytes.update(Relaxed, Relaxed, |kept| kept.saturating_sub(bytes));
     }
 
     pub fn note_device(&self, available_bytes: u64) {
@@ -55,14 +68,17 @@ impl Space {
         self.usage_at(self.used_bytes.load(Relaxed))
     }
 
-    fn usage_at(&self, used_bytes: u64) -> Usage {
+    fn usage_at(&self, live_bytes: u64) -> Usage {
+        let kept_bytes = self.kept_bytes.load(Relaxed);
+        let used_bytes = live_bytes + kept_bytes;
         let device_bytes = self.device_bytes.load(Relaxed);
         let slack = self.cap_bytes / SLACK_DIVISOR;
         let under_cap = (self.cap_bytes - slack).saturating_sub(used_bytes);
         let on_device = device_bytes.saturating_sub(slack.min(MAX_DEVICE_SLACK_BYTES));
         let capacity_bytes = self.cap_bytes.min(used_bytes.saturating_add(device_bytes));
-        let copies_bytes = self.copies_bytes.load(Relaxed).min(used_bytes);
-        Usage { capacity_bytes, used_bytes, copies_bytes, room_bytes: under_cap.min(on_device) }
+        let copies_bytes = self.copies_bytes.load(Relaxed).min(live_bytes);
+        let room_bytes = under_cap.min(on_device);
+        Usage { capacity_bytes, used_bytes, copies_bytes, kept_bytes, room_bytes }
     }
 
     /// Counts a new block, if what `allowance` makes of the usage has room for it.

@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tidewater_protocol::block::{BlockId, FULL_BLOCK_BYTES};
+use tidewater_protocol::block::{BlockId, FULL_BLOCK_BYTES, SpanId};
 use tidewater_protocol::{Time, VolumeId};
 
 use crate::block_files::BlockFiles;
@@ -140,6 +140,18 @@ impl Store {
             }
         }
         if packing.is_empty() { Ok(()) } else { self.packs.put(&packing) }
+    }
+
+    /// Stores a block that is not here yet, by having `link` give its path to the file that another store has at that path.
+    pub fn adopt(&self, block: BlockId, link: impl Fn(&str) -> io::Result<()>) -> io::Result<()> {
+        self.has_overflowed.fetch_or(is_short(block), Relaxed);
+        self.files.adopt(block, link)
+    }
+
+    /// The blocks of a span that are there, sound or not.
+    pub fn blocks_of(&self, span: SpanId) -> io::Result<Vec<BlockId>> {
+        let blocks = (0..span.geometry.width()).map(|index| span.block(index));
+        blocks.filter_map(|it| self.contains(it).map(|has| has.then_some(it)).transpose()).collect()
     }
 
     /// Sees to it that a boot would find a sound block, and says whether it would not have.

@@ -42,6 +42,9 @@ impl FileSystem for Hooked<LocalDirectory> {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.0.rename(from, to)
     }
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.link(from, to)
+    }
     fn remove(&self, path: &str) -> io::Result<()> {
         self.0.remove(path)
     }

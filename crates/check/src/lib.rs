@@ -32,6 +32,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_client::{Client, DirId, FileId, Name, Result};
 use tidewater_protocol::RegionId;
 
+pub use piles::{Pile, Piles, Spill};
 pub use problem::{Damage, Problem};
 pub use sole_copies::{SoleCopies, unreadable, whole_in_none};
 pub use stages::{Check, Progress, Stage};

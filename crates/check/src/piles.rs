@@ -34,15 +34,16 @@ struct Chunk {
 const LINK_BYTES: usize = 16;
 
 impl Spill {
+    /// One that has that `file`, or else makes its own in `dir`.
     pub fn new(dir: PathBuf, file: Option<File>) -> Spill {
         Spill { dir, file }
     }
 
-    pub fn sync(&self) -> io::Result<()> {
+    pub(crate) fn sync(&self) -> io::Result<()> {
         self.file.iter().try_for_each(File::sync_data)
     }
 
-    pub fn clear(&self) -> io::Result<()> {
+    pub(crate) fn clear(&self) -> io::Result<()> {
         self.file.iter().try_for_each(|file| file.set_len(0))
     }
 
@@ -74,6 +75,7 @@ impl Spill {
 #[derive(Serialize, Deserialize)]
 pub struct Piles<T>(BTreeMap<u64, Pile<T>>);
 
+/// The notes whose numbers are alike.
 #[derive(Serialize, Deserialize)]
 pub struct Pile<T> {
     last: Option<Chunk>,
@@ -97,11 +99,11 @@ impl<T: Clone + Serialize + DeserializeOwned> Piles<T> {
         if pile.newest_bytes >= CHUNK_BYTES { pile.flush(spill) } else { Ok(()) }
     }
 
-    pub fn flush(&mut self, spill: &mut Spill) -> io::Result<()> {
+    pub(crate) fn flush(&mut self, spill: &mut Spill) -> io::Result<()> {
         self.0.values_mut().try_for_each(|pile| pile.flush(spill))
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &Pile<T>> {
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Pile<T>> {
         self.0.values()
     }
 

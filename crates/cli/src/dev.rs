@@ -136,12 +136,22 @@ struct ShapeArgs {
     /// How long removed and replaced files are kept [default: 24h]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     retention: Option<Duration>,
+    /// How long every storage node keeps erased blocks, which backups need [default: not at all]
+    #[arg(long, value_name = "TIME", value_parser = keep_erased)]
+    keep_erased: Option<Duration>,
     /// How often every block is read and checked
     #[arg(long, value_name = "DURATION", value_parser = duration, default_value = "5m")]
     scrub_period: Duration,
     /// How long a disk may be silent before it is rebuilt on others [default: 10s]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     repair_grace: Option<Duration>,
+}
+
+fn keep_erased(text: &str) -> Result<Duration> {
+    match duration(text).map_err(anyhow::Error::msg)? {
+        short if short < tidewater_deploy::MIN_SETTING => bail!("it must be a second at least"),
+        time => Ok(time),
+    }
 }
 
 fn round_trips(text: &str) -> Result<[Duration; 3]> {
@@ -170,6 +180,7 @@ impl From<ShapeArgs> for Shape {
             round_trips: args.rtt,
             link_rate: args.link_mbit.map(|mbit| ByteSize(u64::from(mbit.get()) * 125_000)),
             retention: args.retention,
+            keep_erased: args.keep_erased,
             care: StoragePolicy {
                 repair_grace,
                 scrub_period: args.scrub_period,

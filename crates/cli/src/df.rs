@@ -13,10 +13,11 @@ use crate::output::{self, Sizes};
 /// SIZE and USED are of the disks that answer, and include parity and removed files that can still be
 /// restored. AVAIL is how much of large files still fits. Writers are refused at 95%: the rest is for repair.
 /// UNSAVED is the part of USED that large uploads take which are under way, or whose writers were killed.
+/// KEPT is the part that erased blocks take, if any storage node keeps some for backups.
 #[derive(clap::Args)]
 #[command(disable_help_flag = true, after_help = "Example:\n  tidewater df -h")]
 pub struct Df {
-    /// Print [{"region", "capacity_bytes", "used_bytes", "available_bytes", "unsaved_bytes"}]
+    /// Print [{"region", "capacity_bytes", "used_bytes", "available_bytes", "unsaved_bytes", "kept_bytes"}]
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -30,6 +31,7 @@ struct Space<'a> {
     used_bytes: u64,
     available_bytes: u64,
     unsaved_bytes: u64,
+    kept_bytes: u64,
 }
 
 impl Df {
@@ -43,6 +45,7 @@ impl Df {
             used_bytes: health.used_bytes,
             available_bytes: health.available_bytes,
             unsaved_bytes: health.unsaved_bytes,
+            kept_bytes: health.kept_bytes,
         });
         if self.json {
             return output::json(&spaces.collect::<Vec<_>>());
@@ -51,8 +54,16 @@ impl Df {
             let [size, used, available] = [it.capacity_bytes, it.used_bytes, it.available_bytes]
                 .map(|it| self.sizes.show(it));
             let share = format!("{}%", output::percent(it.used_bytes, it.capacity_bytes));
-            [it.region.into(), size, used, available, share, self.sizes.show(it.unsaved_bytes)]
+            let [unsaved, kept] = [it.unsaved_bytes, it.kept_bytes].map(|it| self.sizes.show(it));
+            [it.region.into(), size, used, available, share, unsaved, kept]
         });
+        if health.iter().any(|it| it.kept_bytes > 0) {
+            return output::table(
+                ["REGION", "SIZE", "USED", "AVAIL", "USE%", "UNSAVED", "KEPT"],
+                rows,
+            );
+        }
+        let rows = rows.map(|[row @ .., _kept]| row);
         output::table(["REGION", "SIZE", "USED", "AVAIL", "USE%", "UNSAVED"], rows)
     }
 }

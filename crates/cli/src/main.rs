@@ -6,6 +6,7 @@
 mod accounts;
 mod admin;
 mod allocator;
+mod backup;
 mod bench;
 mod cache;
 mod change;
@@ -109,6 +110,7 @@ enum Command {
     History(history::History),
     Restore(history::Restore),
     Snapshot(snapshot::Snapshot),
+    Backup(backup::Backup),
     Ln(change::Ln),
     Chmod(permissions::Chmod),
     Chown(permissions::Chown),
@@ -155,6 +157,10 @@ impl Command {
             Command::Restore(command) => block_on(command.run(options)),
             Command::Quota(command) => block_on(command.run(options)),
             Command::Snapshot(command) => block_on(command.run(options)),
+            Command::Backup(command) => {
+                process::spare_memory();
+                block_on(command.run(options))
+            }
             Command::Ln(command) => block_on(command.run(options)),
             Command::Chmod(command) => block_on(command.run(options)),
             Command::Chown(command) => block_on(command.run(options)),

@@ -209,6 +209,8 @@ async fn serve_storage(
         Err(Exit::usage("`credential`: it is a metadata node's, but this node has `disks`"))?
     };
     let disks = lock(disks).map_err(Exit::usage).context("`disks`")?;
+    let keep_erased = config.keep_erased;
+    let disks = disks.into_iter().map(|disk| DiskConfig { keep_erased, ..disk }).collect();
     let storage = Storage::open(env, config.cluster.id, region, disks)
         .await
         .map_err(Exit::usage)

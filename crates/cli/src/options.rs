@@ -89,6 +89,7 @@ impl Options {
         let is_outage = failure.is_some_and(|it| !matches!(it, Error::FsError(..)));
         let timeout = if is_outage { TIMEOUT_IN_OUTAGE } else { self.timeout };
         client.discards().until_sent(timeout.min(self.timeout)).await;
+        let outcome = crate::backup::explain_lack_of_room(&client, outcome).await;
         outcome.map_err(|mut failure| {
             let Some(error) = failure.downcast_mut::<Error>() else { return failure };
             let of_step = error.clone();

@@ -12,7 +12,8 @@ use crate::Client;
 /// A copy that has met a setback rests for up to 10 s, and then takes a moment to get going.
 const LONGEST_REST: Duration = Duration::from_secs(15);
 
-pub(crate) struct Copying {
+/// Tells when a wait for files to be copied should end.
+pub struct Copying {
     /// Where the bytes are to arrive, and the files that count.
     regions: Vec<RegionId>,
     born_by: Time,
@@ -21,10 +22,12 @@ pub(crate) struct Copying {
 }
 
 impl Copying {
+    /// For the files that were born by that time, which are to reach one of those `regions`.
     pub fn new(regions: Vec<RegionId>, born_by: Time, timeout: Duration) -> Copying {
         Copying { regions, born_by, timeout, progressed: Instant::now() }
     }
 
+    /// Begins the timeout anew.
     pub fn note_progress(&mut self) {
         self.progressed = Instant::now();
     }

@@ -66,6 +66,8 @@ impl Deployment {
             let cluster = authority.issue(&map.nodes[&id].role(id), None, entries(&map))?;
             self.record(&cluster, &host.name, None)?;
             let mut config = NodeConfig::new(host, region, &map, cluster);
+            let keep_erased = hosts.regions[usize::from(region.0)].keep_erased;
+            config.keep_erased = keep_erased.filter(|_| !host.disks.is_empty());
             adjust(&mut config);
             write_toml(&self.node_config(&host.name), &config)?;
         }
@@ -94,7 +96,11 @@ impl Deployment {
     pub fn add_node(&self, id: NodeId, host: &Host, map: &ClusterMap) -> Result<(), ConfigError> {
         let _turn = self.lock()?;
         let cluster = self.issue(&map.nodes[&id].role(id), &host.name, None)?;
-        let config = NodeConfig::new(host, map.nodes[&id].region, map, cluster);
+        let mut config = NodeConfig::new(host, map.nodes[&id].region, map, cluster);
+        // One storage node that kept nothing would spoil its region for backups.
+        let others = self.node_configs()?.into_iter().flat_map(|it| read_toml::<NodeConfig>(&it));
+        let others = others.filter(|other| other.region == config.region && !host.disks.is_empty());
+        config.keep_erased = others.filter_map(|other| other.keep_erased).max();
         write_toml(&self.node_config(&host.name), &config)
     }
 

@@ -64,6 +64,9 @@ fn one_full_block() -> bytesize::ByteSize {
 pub struct RegionHosts {
     /// The region's name.
     pub name: String,
+    /// For how long its storage nodes keep erased blocks. It goes into their own files, and not into the map.
+    #[serde(default, deserialize_with = "setting")]
+    pub keep_erased: Option<Duration>,
     /// Its nodes. Metadata nodes are dealt into replica sets in this order, unless a set would then depend on one rack.
     pub nodes: Vec<Host>,
 }

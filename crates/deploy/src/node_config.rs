@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,7 @@ use tidewater_net::{ClusterFile, ConfigError, Format, check_address, read_toml};
 use tidewater_protocol::rack::check_rack;
 use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId};
 
-use crate::{Host, mark_dir};
+use crate::{Host, duration, mark_dir};
 
 /// A smaller size is a number whose unit was forgotten.
 const MIN_DISK_SIZE: ByteSize = ByteSize::mib(1);
@@ -50,6 +51,11 @@ pub struct NodeConfig {
     /// How much log a metadata node keeps for followers that are behind. The default follows from
     /// its `cache`.
     pub log_size: Option<ByteSize>,
+    /// For how much of its running time a storage node keeps each erased block, which backups need. It is off by default,
+    /// since that takes the room of all that is erased in the time (journal/keeping-erased-blocks.md).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "duration::setting", serialize_with = "duration::write_setting")]
+    pub keep_erased: Option<Duration>,
     /// The map that the cluster was founded with, or that this node joined with. It must never be edited.
     #[serde(with = "as_json")]
     pub founding: ClusterMap,
@@ -141,6 +147,7 @@ impl NodeConfig {
             mark_shares_device: false,
             cache: None,
             log_size: None,
+            keep_erased: None,
             founding: map.clone(),
             disks: host.disks.clone(),
             cluster,
@@ -197,6 +204,9 @@ impl NodeConfig {
             if is_storage && size.is_some() {
                 return Err(ConfigError::key(key, "only a metadata node has one; remove it"));
             }
+        }
+        if !is_storage && self.keep_erased.is_some() {
+            return Err(ConfigError::key("keep_erased", "only a storage node has it; remove it"));
         }
         if self.log_size.is_some_and(|size| size < MIN_LOG_SIZE) {
             return Err(ConfigError::key("log_size", format!("give {MIN_LOG_SIZE} at least")));

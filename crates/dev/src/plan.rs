@@ -52,6 +52,8 @@ pub struct Shape {
     pub link_rate: Option<ByteSize>,
     /// How long removed and replaced files are kept, if not the usual time.
     pub retention: Option<Duration>,
+    /// How long the storage nodes keep erased blocks, if they do.
+    pub keep_erased: Option<Duration>,
     /// How patient the cluster is with its disks and its writers.
     pub care: StoragePolicy,
     /// Whether the nodes of one region also talk through the relay, so that they can be severed.
@@ -72,6 +74,7 @@ impl Default for Shape {
             round_trips: [60, 100, 150].map(Duration::from_millis),
             link_rate: None,
             retention: None,
+            keep_erased: None,
             care: StoragePolicy::DEV,
             severable: false,
         }
@@ -159,7 +162,7 @@ impl Shape {
             let storage = (1..=self.storage_nodes).map(|number| (number, NodeKind::Storage));
             let host = |(number, kind)| self.host(name, kind, number, addresses);
             let nodes = meta.chain(storage).map(host).collect::<Result<_>>()?;
-            Ok(RegionHosts { name: name.into(), nodes })
+            Ok(RegionHosts { name: name.into(), keep_erased: self.keep_erased, nodes })
         };
         let shards = ShardCount::try_from(self.shards);
         Ok(Hosts {

@@ -607,6 +607,12 @@ impl Doctor<'_> {
                 ByteSize(health.unsaved_bytes)
             );
         }
+        if health.kept_bytes > 0 {
+            remedy += &format!(
+                " Erased blocks that are kept for backups take {}. They go sooner only if `keep_erased` is shortened in the storage nodes' own files.",
+                ByteSize(health.kept_bytes)
+            );
+        }
         let machines = self.status.map.nodes_in(region, NodeKind::Storage).count();
         if storage.is_full || used >= FULL_PERCENT {
             let what =

@@ -229,13 +229,15 @@ pub async fn disk_reports(storage: &Storage, worker: Option<&Maintenance>) -> Ve
         let (checked, generation) = (progress.is_checked(), storage.generation(id));
         let since = |(worker, oldest): (&Maintenance, Time)| worker.client.now().since(oldest);
         let scrub_age = worker.zip(oldest_scrub).map_or(Duration::ZERO, since);
-        let Usage { capacity_bytes, used_bytes, copies_bytes, room_bytes } = usage;
+        let Usage { capacity_bytes, used_bytes, copies_bytes, kept_bytes, room_bytes } = usage;
         DiskReport {
             id,
             capacity_bytes,
             used_bytes,
             copies_bytes,
             unsaved_bytes: storage.unsaved().bytes_on(id).min(used_bytes),
+            kept_bytes,
+            keep_erased: storage.keep_erased(id),
             room_bytes,
             checked,
             is_stalled: progress.stalled_until > Some(Instant::now()),

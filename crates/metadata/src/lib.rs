@@ -24,6 +24,7 @@
 
 mod absences;
 mod ancestry;
+mod backup;
 mod busiest;
 mod census;
 mod data_disk;
@@ -174,6 +175,7 @@ impl MetadataServer {
             successors::routes,
             present::routes,
             inspect::routes,
+            backup::routes,
             primary::routes,
             writes::routes,
             gate::routes,

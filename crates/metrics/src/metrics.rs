@@ -112,11 +112,14 @@ fn read_port(page: &mut Page, counts: &PortCounts) {
 fn storage(page: &mut Page, node: &Watched, disks: &[DiskReport]) {
     page.gauge("disks_failed", "Configured disks that have failed, hang or could not be opened.")
         .is(node.disks.saturating_sub(disks.len()));
-    let gauges: [Row<DiskReport>; 4] = [
+    let gauges: [Row<DiskReport>; 5] = [
         ("disk_capacity_bytes", "The size of a disk that works.", |it| it.capacity_bytes),
         ("disk_used_bytes", "What its blocks take.", |it| it.used_bytes),
         ("disk_unsaved_bytes", "What the long blocks of unsaved files take.", |it| {
             it.unsaved_bytes
+        }),
+        ("disk_kept_bytes", "What erased blocks take that are kept for backups.", |it| {
+            it.kept_bytes
         }),
         ("disk_room_bytes", "What writers may still add. The rest is for repair.", |it| {
             it.room_bytes

@@ -173,6 +173,18 @@ impl<K: Key, V: Value> Table<K, V> {
         state.scan(&first.max(self.encode(from)), &end).map(|row| row.and_then(Self::decode_row))
     }
 
+    /// Like [`Table::scan_since`], for the rows from the key `from` up to the key `to`, or to the end.
+    pub fn scan_between<'a>(
+        &self,
+        state: &'a dyn State,
+        from: &Option<K>,
+        to: Option<&K>,
+        time: Time,
+    ) -> impl Iterator<Item = Result<(K, V), KvError>> + use<'a, K, V> {
+        let end = to.map_or(KeyBytes::from_slice(&[self.tag + 1]), |to| self.encode(to));
+        state.scan_since(&self.encode(from), &end, time.0).map(|row| row.and_then(Self::decode_row))
+    }
+
     /// Adds this table's part to `page`, describing each row as `describe` does.
     pub fn inspect(
         &self,

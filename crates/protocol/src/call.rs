@@ -310,6 +310,14 @@ methods! {
     137 RelayCopies: Writer,
     138 RelayRead: Reader,
 
+    // Backups. Storage nodes answer the last two.
+    141 ScanDirs: Admin,
+    142 ScanEntries: Admin,
+    143 ScanTails: Admin,
+    144 ScanRecords: Admin,
+    145 ReadKeptBlock: Admin,
+    146 FindKeptBlocks: Admin,
+
     // Slices of records. Storage nodes answer the last two.
     133 GetSlice: Reader | Storage,
     134 IsSliceReplicated: Reader,

@@ -18,6 +18,7 @@
 //!    there is, with the credential that it needs.
 
 mod access;
+pub mod backup;
 pub mod block;
 pub mod busiest;
 pub mod by_path;

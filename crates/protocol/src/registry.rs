@@ -104,6 +104,10 @@ pub struct DiskReport {
     pub copies_bytes: u64,
     /// How much of it is in long blocks of files that have not been saved, and still can be.
     pub unsaved_bytes: u64,
+    /// How much of what is used is in blocks that are erased, and only kept for backups.
+    pub kept_bytes: u64,
+    /// For how long its node keeps erased blocks, if it does. Only the node's own file decides that.
+    pub keep_erased: Option<Duration>,
     /// How much writers may still add. The rest is kept for repair.
     pub room_bytes: u64,
     /// Whether it has compared its blocks with its peers' since it booted, or was rolled back.
@@ -124,6 +128,11 @@ pub struct DiskReport {
 }
 
 impl DiskReport {
+    /// What would have to move if it were drained.
+    pub fn live_bytes(&self) -> u64 {
+        self.used_bytes.saturating_sub(self.kept_bytes)
+    }
+
     /// That of a disk which holds nothing, and has just booted.
     pub fn empty(id: DiskId, capacity_bytes: u64) -> DiskReport {
         DiskReport {
@@ -132,6 +141,8 @@ impl DiskReport {
             used_bytes: 0,
             copies_bytes: 0,
             unsaved_bytes: 0,
+            kept_bytes: 0,
+            keep_erased: None,
             room_bytes: capacity_bytes,
             checked: false,
             is_stalled: false,
@@ -254,6 +265,10 @@ pub struct DiskStatus {
     pub capacity_bytes: u64,
     /// How much of that was used when it was last heard.
     pub used_bytes: u64,
+    /// How much of what is used is in blocks that are erased, and only kept for backups.
+    pub kept_bytes: u64,
+    /// For how long its node keeps erased blocks, if it does. Only the node's own file decides that.
+    pub keep_erased: Option<Duration>,
     /// How long it has been silent, not counting times when most of its region was.
     pub silence: Duration,
     /// Whether it is being emptied.

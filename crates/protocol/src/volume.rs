@@ -319,6 +319,8 @@ pub struct RegionHealth {
     pub used_bytes: u64,
     /// How much of that is taken by uploads that have not been saved: those under way, and those of killed writers.
     pub unsaved_bytes: u64,
+    /// How much of what is used is in blocks that are erased, and only kept for backups.
+    pub kept_bytes: u64,
     /// How many bytes of large files fit in what is left.
     pub available_bytes: u64,
     /// How many volumes have a site here.

@@ -65,6 +65,8 @@ impl Storage {
             .on(self, Storage::list)
             .on(self, Storage::list_volumes)
             .on(self, Storage::erase)
+            .on_with(self, crate::kept::read)
+            .on(self, crate::kept::find)
             .on(self, Storage::past)
             .on(self, Storage::ask_witness)
             .on(self, Storage::tell_witness)

@@ -8,6 +8,7 @@ mod batch_calls;
 mod batches;
 mod calls;
 mod crowds;
+mod kept;
 mod leftovers;
 mod node;
 mod probes;

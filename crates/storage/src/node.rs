@@ -68,6 +68,9 @@ pub struct DiskConfig {
     pub files: Arc<dyn FileSystem>,
     /// The most that its blocks may take.
     pub cap_bytes: u64,
+    /// For how much of its running time it keeps each erased block, which backups need. It is off by default, since that
+    /// takes the room of all that is erased in the time. Turn it on in one region (journal/keeping-erased-blocks.md).
+    pub keep_erased: Option<Duration>,
 }
 
 impl DiskConfig {
@@ -75,7 +78,9 @@ impl DiskConfig {
     pub fn local(path: &Path, cap_bytes: u64) -> Result<DiskConfig, StartError> {
         let name = path.display().to_string();
         match LocalDirectory::lock(path) {
-            Ok(files) => Ok(DiskConfig { name, files: Arc::new(files), cap_bytes }),
+            Ok(files) => {
+                Ok(DiskConfig { name, files: Arc::new(files), cap_bytes, keep_erased: None })
+            }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StartError::InUse(name)),
             Err(error) => Err(StartError::Unusable(name, error.into())),
         }
@@ -84,7 +89,8 @@ impl DiskConfig {
     async fn open(&self, env: &Env, cluster: ClusterId) -> Result<Disk, OpenError> {
         let (files, fresh, cap_bytes) = (self.files.clone(), DiskId(env.random()), self.cap_bytes);
         let newest = env.release().newest;
-        env.blocking(move || Disk::open_up_to(newest, files, cluster, fresh, cap_bytes)).await
+        let disk = env.blocking(move || Disk::open_up_to(newest, files, cluster, fresh, cap_bytes));
+        Ok(disk.await?.keeping_erased(self.keep_erased))
     }
 }
 
@@ -197,6 +203,9 @@ impl Storage {
         if self.find(disk.id()).is_some() {
             return Err(StartError::Duplicate(name.clone()));
         }
+        if disk.tick_period().is_some() {
+            self.env.spawn(crate::kept::count_uptime(self.env.clone(), Arc::downgrade(&disk)));
+        }
         let turns = Urgency::TURNS.map(|turns| Arc::new(Semaphore::new(turns)));
         let batches = Batches::new(&self.env, disk.clone());
         let is_new = self.drives[slot].set(Drive {
@@ -285,6 +294,11 @@ impl Storage {
     /// The [level](Disk::level) of one of [`Storage::disks`].
     pub fn level(&self, disk: DiskId) -> Level {
         self.disk(disk).level()
+    }
+
+    /// For how long one of [`Storage::disks`] [keeps erased blocks](DiskConfig::keep_erased).
+    pub fn keep_erased(&self, disk: DiskId) -> Option<Duration> {
+        self.disk(disk).keep_erased()
     }
 
     /// The generation of one of [`Storage::disks`].

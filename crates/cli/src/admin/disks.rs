@@ -38,6 +38,7 @@ struct Described {
     node: String,
     state: &'static str,
     used_bytes: u64,
+    kept_bytes: u64,
     capacity_bytes: u64,
     volumes: u32,
 }
@@ -62,7 +63,13 @@ impl Disks {
 fn describe(map: &ClusterMap, disk: &DiskStatus) -> Described {
     let state = match disk {
         DiskStatus { is_unaccepted: true, .. } => "new",
-        DiskStatus { draining: true, volumes: 0, owed_blocks: Some(0), .. } => "drained",
+        DiskStatus { draining: true, volumes: 0, owed_blocks: Some(0), kept_bytes, .. } => {
+            if *kept_bytes == 0 {
+                "drained"
+            } else {
+                "keeping"
+            }
+        }
         _ if disk.is_silent() => "silent",
         DiskStatus { draining: true, .. } => "draining",
         _ => "up",
@@ -72,6 +79,7 @@ fn describe(map: &ClusterMap, disk: &DiskStatus) -> Described {
         node: output::or_dash(map.nodes.get(&disk.at.node).map(|node| &node.name)),
         state,
         used_bytes: disk.used_bytes,
+        kept_bytes: disk.kept_bytes,
         capacity_bytes: disk.capacity_bytes,
         volumes: disk.volumes,
     }
@@ -141,7 +149,8 @@ pub fn disk(text: &str) -> Result<Disk> {
 /// Move everything off a storage node or a disk, and wait until it can be switched off
 ///
 /// This is refused if the rest of the region has too few machines or too little room. If the room runs out later, it
-/// exits with 75, and the drain goes on by itself once there is more.
+/// exits with 75, and the drain goes on by itself once there is more. Erased blocks that are kept for backups do not
+/// move. If any are left at the end, it exits with 1: leave the node running until their time is up.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin drain east-storage-3")]
 pub struct Drain {
@@ -154,6 +163,29 @@ pub struct Drain {
     /// Return as soon as it has begun
     #[arg(long)]
     no_wait: bool,
+    #[command(flatten)]
+    kept: KeptBlocks,
+}
+
+/// For the commands after which disks are switched off.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct KeptBlocks {
+    /// Go on though its disks keep erased blocks, which backups may need
+    #[arg(long)]
+    drop_kept: bool,
+}
+
+impl KeptBlocks {
+    /// Fails if the `disks` of `what` keep any, and the flag is not given.
+    pub fn allow_dropping(self, what: &str, disks: impl Iterator<Item = DiskStatus>) -> Result<()> {
+        match disks.map(|it| it.kept_bytes).fold(0, u64::saturating_add) {
+            kept @ 1.. if !self.drop_kept => bail!(Exit::no(format!(
+                "{what} keeps {} of erased blocks, which backups may need. Leave it running until `keep_erased` has passed, or add --drop-kept",
+                ByteSize(kept)
+            ))),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Drain {
@@ -210,7 +242,10 @@ impl Drain {
             })
         })
         .await?;
-        output::lines([format!("{} can be switched off.", self.what.join(" and "))])
+        let what = self.what.join(" and ");
+        let disks = cluster.disks().await?.into_iter().filter(|it| named.contains(&it.at.disk));
+        self.kept.allow_dropping(&what, disks).context("all that is in use has been moved")?;
+        output::lines([format!("{what} can be switched off.")])
     }
 
     async fn mark(&self, cluster: &Cluster<'_>, disks: Vec<DiskId>) -> Result<()> {

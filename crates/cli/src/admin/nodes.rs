@@ -153,7 +153,7 @@ impl Replace {
         }
         sets.iter_mut().flatten().filter(|node| **node == old).for_each(|node| *node = new);
         cluster.place(map, region, sets).await?;
-        cluster.remove(&self.old).await
+        cluster.remove(&self.old, Default::default()).await
     }
 }
 
@@ -182,11 +182,13 @@ impl Place {
 pub struct Remove {
     /// The node
     node: String,
+    #[command(flatten)]
+    kept: disks::KeptBlocks,
 }
 
 impl Remove {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        cluster.remove(&self.node).await
+        cluster.remove(&self.node, self.kept).await
     }
 }
 
@@ -370,7 +372,7 @@ impl Cluster<'_> {
         })
     }
 
-    async fn remove(&self, name: &str) -> Result<()> {
+    async fn remove(&self, name: &str, kept: disks::KeptBlocks) -> Result<()> {
         let mut map = self.next_map().await?;
         let is_gone = || {
             output::lines([format!(
@@ -402,6 +404,10 @@ impl Cluster<'_> {
                     bail!(Exit::no(format!("{name} {reason}")))
                 }
             }
+        }
+        if let Node { kind: NodeKind::Storage, region, .. } = map.nodes[&id] {
+            let disks = self.confirmed_disks(region).await?.into_iter();
+            kept.allow_dropping(name, disks.filter(|disk| disk.at.node == id))?;
         }
         map.nodes.remove(&id);
         self.set_map(map.clone()).await?;

@@ -7,7 +7,8 @@ use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use tidewater_check::{Depth, whole_in_none};
 use tidewater_client::{Client, Error, OVERDUE_COPY};
-use tidewater_protocol::{ClusterMap, PrimaryEpoch, RegionId, RegionState};
+use tidewater_protocol::registry::ListDisks;
+use tidewater_protocol::{ClusterMap, GroupId, PrimaryEpoch, RegionId, RegionState};
 
 use super::{Cluster, is_overtaken, region_named, wait};
 use crate::exit::Exit;
@@ -28,6 +29,8 @@ pub struct RetireRegion {
     /// Instead, let a region whose retirement was interrupted take writes again
     #[arg(long, conflicts_with = "lose_files")]
     cancel: bool,
+    #[command(flatten)]
+    kept: super::disks::KeptBlocks,
 }
 
 impl RetireRegion {
@@ -44,6 +47,8 @@ impl RetireRegion {
             bail!(Exit::usage("run this with the --region of one that stays"));
         }
         if state != RegionState::Retired {
+            let disks = cluster.client.call_replica(GroupId::Registry, &ListDisks(region)).await?;
+            self.kept.allow_dropping(name, disks.into_iter())?;
             cluster.change_state(region, map.epoch, state, leaving).await?;
             if let Err(refusal) = self.hand_over_files(cluster, region).await {
                 cluster.cancel_retirement(region).await?;

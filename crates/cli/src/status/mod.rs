@@ -80,6 +80,7 @@ struct Region<'a> {
     disks: Option<u32>,
     used_bytes: Option<u64>,
     unsaved_bytes: Option<u64>,
+    kept_bytes: Option<u64>,
     capacity_bytes: Option<u64>,
 }
 
@@ -166,6 +167,7 @@ impl<'a> Report<'a> {
         let trust = "--trust-marks is on: never restore a metadata machine from an image.";
         let trust = self.trust_marks.then(|| trust.into());
         let forecasts = self.regions.iter().filter_map(Region::forecast);
+        let forecasts = forecasts.chain(self.regions.iter().filter_map(Region::kept));
         let notes = scrub.into_iter().chain(forecasts).chain(trust).chain(self.upgrade.lines());
         output::lines([verdict].into_iter().chain(troubles).chain(notes))
     }
@@ -209,6 +211,7 @@ impl Region<'_> {
             disks: storage.map(|storage| storage.disks),
             used_bytes: storage.map(|storage| storage.used_bytes),
             unsaved_bytes: storage.map(|storage| storage.unsaved_bytes),
+            kept_bytes: storage.map(|storage| storage.kept_bytes),
             capacity_bytes: storage.map(|storage| storage.capacity_bytes),
         }
     }
@@ -221,6 +224,11 @@ impl Region<'_> {
             let time = in_words(time);
             format!("{name} has {backlog} to copy. At {rate} a second that is gone in {time}, and new files come on top.")
         })
+    }
+
+    fn kept(&self) -> Option<String> {
+        let (name, kept) = (self.name, ByteSize(self.kept_bytes.filter(|&bytes| bytes > 0)?));
+        Some(format!("{name} keeps {kept} of erased blocks for backups."))
     }
 
     fn row(&self) -> [String; 7] {

@@ -318,6 +318,10 @@ fn check_features(cluster: &Cluster) {
         quota["path"] == "/limited" && quota["max_files"] == 7 && quota["bytes"] == 5
     });
     assert_eq!(cluster.client("east").map().epoch.0, 2);
+    if cluster.local("expected/vault").exists() {
+        cluster.ok("backup verify expected/vault");
+        compare(cluster, "backup get expected/vault /backed-up --to", "backed-up");
+    }
 }
 
 /// The first release kept its high-water marks in memory, so they outlive its processes but not a reboot.

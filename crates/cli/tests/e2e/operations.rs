@@ -44,7 +44,7 @@ systemctl() {
 "#;
 
 /// The commands of a part, each with what it must print.
-fn steps(part: &str) -> Vec<(&str, Vec<&str>)> {
+pub fn steps(part: &str) -> Vec<(&str, Vec<&str>)> {
     let (mut steps, mut is_inside) = (Vec::<(_, Vec<_>)>::new(), false);
     for line in part.lines() {
         match (line, line.strip_prefix("$ ")) {
@@ -96,7 +96,7 @@ fn follow(title: &str) {
     }
 }
 
-fn take(cluster: &Cluster, command: &str, shown: &[&str]) {
+pub fn take(cluster: &Cluster, command: &str, shown: &[&str]) {
     if command == "# strand an intent" {
         return strand_an_intent(cluster);
     }

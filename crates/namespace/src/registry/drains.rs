@@ -29,7 +29,7 @@ impl StorageView<'_> {
             self.check_racks(region, &answering, &machines(kept.iter().copied()))?;
             self.check_racks(region, &(&answering | &staying), &staying)?;
             let moved =
-                left.iter().map(|disk| self.report(disk).used_bytes).fold(0, u64::saturating_add);
+                left.iter().map(|disk| self.report(disk).live_bytes()).fold(0, u64::saturating_add);
             let room =
                 kept.iter().map(|disk| self.report(disk).room_bytes).fold(0, u64::saturating_add);
             if moved > room {
@@ -120,7 +120,7 @@ impl StorageView<'_> {
                 .filter(|it| it.sites.get(&region).is_some_and(|it| it.disks.contains(&disk.at)))
                 .partition(|volume| volume.geometry == Geometry::Copies);
             let report = self.report(disk);
-            let coded_bytes = report.used_bytes.saturating_sub(report.copies_bytes);
+            let coded_bytes = report.live_bytes().saturating_sub(report.copies_bytes);
             for (volumes, bytes) in [(copies, report.copies_bytes), (coded, coded_bytes)] {
                 for volume in &volumes {
                     let place = (Reverse(volume.geometry), volume.id);

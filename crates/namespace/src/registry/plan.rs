@@ -415,7 +415,8 @@ impl<'a> Plan<'a> {
         let catalog = self.survey.catalog;
         let draining = catalog.enrolled().draining().filter(|disk| disk.region == pool.region);
         let draining = draining.map(|disk| (disk.at, f64::MAX, usize::MAX));
-        let crowded = pool.members.iter().filter(|member| member.fullness > CROWDED);
+        let crowded =
+            pool.members.iter().filter(|member| member.fullness - member.kept_share > CROWDED);
         // What a crowded disk sheds shows in its use only later, so it sheds one volume at a time.
         let crowded = crowded.map(|member| (member.at, member.fullness - CROWDED_MARGIN, 1));
         // For draining disks and for crowded ones, a fullness that no taker is known to be below.

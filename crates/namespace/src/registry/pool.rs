@@ -36,6 +36,8 @@ pub(super) struct Member {
     pub capacity_bytes: u64,
     /// The part of it that is used, from 0 to 1.
     pub fullness: f64,
+    /// The part of that which is kept blocks. A volume that leaves the disk only adds to them.
+    pub kept_share: f64,
     /// Whether writers can add to it.
     pub has_room: bool,
     /// Whether repair can.
@@ -107,6 +109,7 @@ impl<'a> Pool<'a> {
                 rack: racks.of(disk.at.node),
                 capacity_bytes,
                 fullness: (report.used_bytes as f64 / capacity_bytes as f64).max(least_fullness),
+                kept_share: report.kept_bytes as f64 / capacity_bytes as f64,
                 has_room: has_room(&report),
                 has_slack: has_slack(&report),
                 is_stalled: report.is_stalled,

@@ -238,6 +238,8 @@ impl StorageView<'_> {
             at: disk.at,
             capacity_bytes: self.report(disk).capacity_bytes,
             used_bytes: self.report(disk).used_bytes,
+            kept_bytes: self.report(disk).kept_bytes,
+            keep_erased: self.report(disk).keep_erased,
             silence: self.census.heard(disk.at).silence,
             draining: disk.draining,
             volumes: self.catalog.load_of(disk.at.disk).volumes.len() as u32,
@@ -353,6 +355,7 @@ impl StorageView<'_> {
                 health.capacity_bytes = health.capacity_bytes.saturating_add(report.capacity_bytes);
                 health.used_bytes = health.used_bytes.saturating_add(report.used_bytes);
                 health.unsaved_bytes = health.unsaved_bytes.saturating_add(report.unsaved_bytes);
+                health.kept_bytes = health.kept_bytes.saturating_add(report.kept_bytes);
                 room_bytes = report.room_bytes.saturating_add(room_bytes);
                 health.scrub_age = health.scrub_age.max(report.scrub_age);
             } else {

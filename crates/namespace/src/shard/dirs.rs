@@ -17,7 +17,7 @@ use crate::Inspection;
 use crate::rules::{ROOT_ACCESS, times_at};
 use crate::table::Table;
 
-const DIRS: Table<DirId, Live> = Table::new(b'd');
+pub const DIRS: Table<DirId, Live> = Table::new(b'd');
 pub const ENTRIES: Table<(DirId, Name), Found> = Table::in_runs(b'e');
 
 /// The tables of a [`WholeDirectory`](super::WholeDirectory). Their keys begin with its id.

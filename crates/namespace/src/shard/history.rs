@@ -42,7 +42,7 @@ const PAST_DIRS: Table<(DirId, Time), Timed<Directory>> = Table::new(b'D');
 const PAST_PARENTS: Table<(DirId, Time), Timed<DirId>> = Table::new(b'P');
 
 /// Directories as they last were, with when they were removed.
-const REMOVED_DIRS: Table<DirId, Timed<Live>> = Table::new(b'G');
+pub const REMOVED_DIRS: Table<DirId, Timed<Live>> = Table::new(b'G');
 
 /// What a restore must know of those besides, if there is anything.
 const EMPTIED: Table<DirId, Emptied> = Table::new(b'Y');

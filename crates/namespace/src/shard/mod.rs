@@ -10,6 +10,7 @@
 //! `sharing` keeps the appends by those names apart. `unfinished` has the bytes that could not be saved.
 //! `usage` adds all that up, for quotas. `rehearsal` finds out what a command will read.
 
+mod backup;
 mod breaks;
 pub mod changes;
 mod conditions;

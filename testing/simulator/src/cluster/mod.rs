@@ -330,7 +330,9 @@ impl Cluster {
             let disk_bytes = self.shape.disk_bytes;
             let new_disks = Arc::new(Mutex::new(NewDisks::Accepted));
             self.new_disks.lock().insert(id, new_disks.clone());
-            return Arc::new(StorageServer { id, map: map.clone(), disks, disk_bytes, new_disks });
+            let keep_erased = self.shape.keep_erased.get(&map.nodes[&id].region).copied();
+            let map = map.clone();
+            return Arc::new(StorageServer { id, map, disks, disk_bytes, keep_erased, new_disks });
         }
         let disks = self.meta_disks.lock().entry(id).or_default().clone();
         disks.set_slow(self.shape.slow_reads);

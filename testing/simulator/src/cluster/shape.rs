@@ -1,5 +1,6 @@
 //! How large a simulated cluster is.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub struct Shape {
     pub disks: usize,
     /// The cap of each disk.
     pub disk_bytes: u64,
+    /// The regions whose storage nodes keep erased blocks, and for how long.
+    pub keep_erased: BTreeMap<RegionId, Duration>,
     /// How long a server's healthy disk takes for a sync, or for any other work.
     pub disk_latency_ms: RangeInclusive<u64>,
     /// Whether a read that misses the cache takes that long too.
@@ -59,6 +62,7 @@ impl Default for Shape {
             storage_nodes: 0,
             disks: 1,
             disk_bytes: 1 << 30,
+            keep_erased: BTreeMap::new(),
             disk_latency_ms: Machine::DISK_LATENCY_MS,
             slow_reads: false,
             shards: 4,

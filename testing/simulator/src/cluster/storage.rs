@@ -1,6 +1,7 @@
 //! The storage server and its maintenance worker, on disks that are kept in memory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -18,13 +19,19 @@ pub struct StorageServer {
     pub map: ClusterMap,
     pub disks: Vec<Files>,
     pub disk_bytes: u64,
+    pub keep_erased: Option<Duration>,
     pub new_disks: Arc<Mutex<NewDisks>>,
 }
 
 impl StorageServer {
     async fn start(self, env: &Env) -> Result<StorageNode, String> {
-        let StorageServer { id, map, disks, disk_bytes: cap_bytes, new_disks } = self;
-        let disk = |files| DiskConfig { name: "disk".into(), files: Arc::new(files), cap_bytes };
+        let StorageServer { id, map, disks, disk_bytes: cap_bytes, keep_erased, new_disks } = self;
+        let disk = |files| DiskConfig {
+            name: "disk".into(),
+            files: Arc::new(files),
+            cap_bytes,
+            keep_erased,
+        };
         let (node, disks) = (&map.nodes[&id], disks.into_iter().map(disk).collect());
         let storage = Storage::open(env, map.cluster, node.region, disks).await;
         let storage = storage.map_err(|error| error.to_string())?;

@@ -5,6 +5,7 @@
 
 mod absent_regions;
 mod appending;
+mod backups;
 mod batches;
 mod branches;
 mod copying;

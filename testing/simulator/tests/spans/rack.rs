@@ -68,8 +68,12 @@ impl Shelf {
                 doomed.cut_power();
             }
         });
-        let disk =
-            DiskConfig { name: "disk".into(), files: Arc::new(files.clone()), cap_bytes: 1 << 30 };
+        let disk = DiskConfig {
+            name: "disk".into(),
+            files: Arc::new(files.clone()),
+            cap_bytes: 1 << 30,
+            keep_erased: None,
+        };
         let storage = Storage::open(&env, CLUSTER, RegionId::FIRST, vec![disk]).await.unwrap();
         let _server = serve(&env, machine.name(), storage.router()).unwrap();
         Shelf { machine, files, storage, _server }

@@ -4,6 +4,7 @@
 //! without one is *fenced*, so that its writer can never save it. Nothing is fenced while records may
 //! be missing, and nothing is purged while it may have a second owner: see `reconcile`.
 
+mod backup;
 mod chores;
 pub(super) mod holds;
 pub(super) mod owners;
@@ -227,14 +228,17 @@ impl Files {
         state: &dyn State,
         file: FileId,
     ) -> Result<Option<Vec<RegionId>>, KvError> {
-        let Some(record) = RECORDS.get(state, &file)? else { return Ok(None) };
+        RECORDS.get(state, &file)?.map(|record| self.holders_of(state, &record)).transpose()
+    }
+
+    fn holders_of(&self, state: &dyn State, record: &Record) -> Result<Vec<RegionId>, KvError> {
         let mut holders = Vec::new();
         for region in self.all_regions().filter(|&region| !self.is_retired(region)) {
             if !chores::is_queued(state, region, record.chore)? {
                 holders.push(region);
             }
         }
-        Ok(Some(holders))
+        Ok(holders)
     }
 
     /// When a file was last purged here.

@@ -42,7 +42,7 @@ fn is_segment(path: &str) -> bool {
 
 impl Files {
     /// The blocks, in order, each by the path that it has or would have as a file, which holds its id.
-    /// Any other file with bytes in it is among them too, but for the times of scrubs.
+    /// Any other file with bytes in it is among them too, but for the times of scrubs and for kept blocks.
     pub fn blocks(&self) -> Vec<String> {
         self.0.lock().stored().into_iter().map(|stored| stored.name).collect()
     }
@@ -105,6 +105,7 @@ impl State {
                     Stored { name, path: path.clone(), bytes: spot.bytes(block), slot }
                 }));
             } else if !bytes.is_empty()
+                && !path.starts_with("kept/")
                 && ![scrub_times::FILE, scrub_times::UNFINISHED].contains(&&**path)
                 && !testimony::FILES.contains(&&**path)
             {

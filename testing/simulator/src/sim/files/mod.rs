@@ -232,6 +232,16 @@ impl FileSystem for Files {
         Ok(())
     }
 
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.operate()?;
+        let file = state.require_dir(parent(to)).and(state.file(from))?;
+        if state.names.contains_key(to) {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        state.names.insert(to.to_owned(), Some(file));
+        Ok(())
+    }
+
     fn remove(&self, path: &str) -> io::Result<()> {
         self.operate()?.names.remove(path).map(drop).ok_or(ErrorKind::NotFound.into())
     }
