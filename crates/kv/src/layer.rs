@@ -190,11 +190,11 @@ mod tests {
 
     use super::*;
 
-    /// Short keys, and long ones that differ only after their first sixteen bytes. Half are in runs.
+    /// Short keys, and long ones that differ only after their first 28 bytes. Half are in runs.
     fn key() -> impl Strategy<Value = Vec<u8>> {
         (
             prop_oneof![Just(1), Just(IN_RUN)],
-            prop_oneof![Just(0), Just(1), Just(15)],
+            prop_oneof![Just(0), Just(1), Just(15), Just(27)],
             vec(0..3u8, 0..5),
         )
             .prop_map(|(tag, same, rest)| [vec![tag; same], rest].concat())

@@ -30,17 +30,32 @@ impl Clone for Order {
     }
 }
 
-/// With its first bytes at hand, most comparisons need not look at the record.
+/// With its first bytes at hand, most comparisons need not look at the record. In a busy directory the first nine are the
+/// same for all, and names begin alike.
 #[derive(Clone, Copy)]
 struct Key {
-    prefix: [u64; 2],
+    prefix: Prefix,
     record: RecordId,
 }
 
-fn prefix_of(key: &[u8]) -> [u64; 2] {
-    let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
-    let prefix = u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded));
-    [(prefix >> u64::BITS) as u64, prefix as u64]
+/// With a record it fills half a cache line.
+type Prefix = [u32; 7];
+
+fn prefix_of(key: &[u8]) -> Prefix {
+    let mut bytes = [0; size_of::<Prefix>()];
+    let length = key.len().min(bytes.len());
+    bytes[..length].copy_from_slice(&key[..length]);
+    std::array::from_fn(|at| u32::from_be_bytes(bytes.as_chunks().0[at]))
+}
+
+/// Like [`slice::partition_point`], by steps that double from the end. So it keeps to memory that a merge moves anyway.
+fn partition_point_from_end(keys: &[Key], is_before: impl Fn(&Key) -> bool) -> usize {
+    let (mut end, mut step) = (keys.len(), 1);
+    while step <= end && !is_before(&keys[end - step]) {
+        (end, step) = (end - step, 2 * step);
+    }
+    let start = (end + 1).saturating_sub(step);
+    start + keys[start..end].partition_point(is_before)
 }
 
 impl Key {
@@ -121,7 +136,9 @@ impl Order {
         let mut unmoved = self.sorted.len();
         self.sorted.extend_from_slice(&self.unsorted);
         while let Some(key) = self.unsorted.pop() {
-            let at = self.sorted[..unmoved].partition_point(|it| it.compare(records, &key).is_lt());
+            let at = partition_point_from_end(&self.sorted[..unmoved], |it| {
+                it.compare(records, &key).is_lt()
+            });
             let place = at + self.unsorted.len();
             self.sorted.copy_within(at..unmoved, place + 1);
             (self.sorted[place], unmoved) = (key, at);
