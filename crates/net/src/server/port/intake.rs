@@ -12,8 +12,11 @@ use std::time::Duration;
 use tidewater_protocol::HashMap;
 use tokio::time::Instant;
 
-/// The time from one round to the next in a crowd. journal/read-port.md compares others.
-const GATHER_PERIOD: Duration = Duration::from_millis(1);
+/// In a crowd, rounds are as far apart as it takes so many calls to arrive, within these bounds. Each round costs three wake-ups, and
+/// finds the processor's caches cold. journal/longer-rounds.md compares others.
+const GATHERED_CALLS: u32 = 96;
+const MIN_GATHER_PERIOD: Duration = Duration::from_millis(1);
+const MAX_GATHER_PERIOD: Duration = Duration::from_millis(2);
 
 /// A crowd is at least this many callers in one window, who make fewer than two calls each on average. Guesses.
 const CROWD_CALLERS: usize = 32;
@@ -47,6 +50,7 @@ pub struct Intake {
     last_return: Instant,
     window: Window,
     is_crowd: bool,
+    gather_period: Duration,
     next_round: Instant,
 }
 
@@ -71,6 +75,7 @@ impl Intake {
             last_return: now,
             window: Window::new(now),
             is_crowd: false,
+            gather_period: MIN_GATHER_PERIOD,
             next_round: now,
         }
     }
@@ -126,9 +131,11 @@ impl Intake {
             let callers = callers.iter().map(|word| word.count_ones() as usize).sum::<usize>();
             self.is_crowd =
                 callers >= CROWD_CALLERS && calls < 2 * callers && now - began < STALE_WINDOW;
+            let period = (now - began).min(STALE_WINDOW) * GATHERED_CALLS / calls.max(1) as u32;
+            self.gather_period = period.clamp(MIN_GATHER_PERIOD, MAX_GATHER_PERIOD);
         }
         if self.is_crowd && calls > 0 && !has_backlog {
-            self.next_round = now + GATHER_PERIOD;
+            self.next_round = now + self.gather_period;
         }
         self.behind_since = self.behind_since.or(Some(now)).filter(|_| has_backlog);
         self.work.clear();
@@ -155,6 +162,20 @@ mod tests {
     #[test]
     fn only_a_crowd_of_quiet_clients_waits_for_a_batch() {
         assert_eq!([1, 6, 64, 200, 4000].map(gathers_for), [false, false, false, false, true]);
+    }
+
+    #[test]
+    fn a_larger_crowd_gathers_for_less_long() {
+        let period_us = |calls_per_ms: u64| {
+            let start = Instant::now();
+            let mut intake = Intake::new(start);
+            for ms in 1..=10 {
+                (0..calls_per_ms).for_each(|call| intake.handle_call(ms * calls_per_ms + call, None));
+                intake.end_round(start + MS * ms as u32, false);
+            }
+            (intake.gathers_until(start).unwrap() - (start + 10 * MS)).as_micros()
+        };
+        assert_eq!([10, 64, 150].map(period_us), [2000, 1500, 1000]);
     }
 
     #[test]

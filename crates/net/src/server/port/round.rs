@@ -44,6 +44,9 @@ const PREFETCHED_CALLS: usize = 16;
 /// A call that is left to its handler costs about this many lookups.
 const HANDOVER_WORK: usize = 10;
 
+/// Between a crowd's rounds, the calls that wait are looked at no more often than this, since each look is a wake-up. A guess.
+const MIN_LOOK_GAP: Duration = Duration::from_micros(500);
+
 /// Which of its two sockets a round wants packets from.
 #[derive(Clone, Copy)]
 pub enum Side {
@@ -171,7 +174,8 @@ impl<F: FastPath> Round<F> {
         let due =
             (!self.waiting.is_empty() || self.held.calls() > 0).then(|| self.fast_path.deadline());
         let gathering = self.intake.gathers_until(now);
-        let until = has_backlog.then_some(now).or(gathering).or(due);
+        let look = |next: Instant| due.map_or(next, |due| next.min(due.max(now + MIN_LOOK_GAP)));
+        let until = has_backlog.then_some(now).or(gathering.map(look)).or(due);
         Rest { until, wakes_for_clients: gathering.is_none(), has_backlog }
     }
 
