@@ -108,7 +108,7 @@ pub struct Node {
     /// When the data directory last took a write for `status`, and how it was then.
     pub last_look: Mutex<Option<(Instant, DataDisk)>>,
     pub peers: Peers,
-    fetcher: Arc<Fetcher>,
+    pub fetcher: Arc<Fetcher>,
     /// A fault that a read ran into. The host reports its own.
     fault: watch::Sender<Option<KvError>>,
 }

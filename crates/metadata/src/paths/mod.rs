@@ -10,7 +10,7 @@ mod known;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_kv::{KvError, State};
+use tidewater_kv::{KvError, Miss, State};
 use tidewater_namespace::coordinator;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::by_path::{ByPath, Link, PathRead, Walked, follow};
@@ -63,7 +63,10 @@ pub struct Way {
 pub enum NoWay {
     /// The coordinator is applying an entry, which takes only a moment.
     Locked,
-    NotInMemory,
+    /// Its rows must be fetched from the disk.
+    Cold(Miss),
+    /// This node has no replica of the coordinator to read.
+    NotHere,
 }
 
 impl Way {
@@ -185,7 +188,8 @@ impl Node {
         let Timed { time, value } = match self.try_read(TheCoordinator, trace) {
             Ok(Some(Ok(traced))) => traced,
             Ok(None) => return Ok(Err(NoWay::Locked)),
-            _ => return Ok(Err(NoWay::NotInMemory)),
+            Ok(Some(Err(miss))) => return Ok(Err(NoWay::Cold(miss))),
+            Err(_) => return Ok(Err(NoWay::NotHere)),
         };
         self.paths.learn(names, &value.links, time);
         Ok(Ok(Way::along(&value.links, user, latest.min(time), false)))

@@ -7,6 +7,7 @@
 //! `rules` decides whether a read is ready and what it finds. This file does the waiting, for calls that come over
 //! connections and for those that the `port` could not answer at once. The port finds most answers in the `index`.
 
+mod cold;
 mod index;
 mod port;
 mod recent_paths;

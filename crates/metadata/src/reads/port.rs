@@ -9,6 +9,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 use tidewater_buffers::prefetch;
 use tidewater_consensus::{Ask, BatchConfirmer, Confirmation, Confirming};
+use tidewater_kv::Miss;
 use tidewater_net::datagram::{CallRef, News};
 use tidewater_net::{FastPath, Peer, PeerCall, Progress, Reply, decode_call};
 use tidewater_protocol::by_path::{ByPath, PathRead, Walked};
@@ -16,6 +17,7 @@ use tidewater_protocol::read::{Answer, GetLayout, List, Lookup, Scope, StatDir, 
 use tidewater_protocol::{FsError, GroupId, Method, NodeId, Role, RpcError, Time, Timed, codec};
 use tokio::time::Instant;
 
+use super::cold::{ColdRows, Fetches};
 use super::index::{Hint, Indexed};
 use super::recent_paths::{PathHash, RecentPaths, WirePath};
 use super::rules::{Obstacle, Present, Read, Step, Waits};
@@ -24,7 +26,7 @@ use crate::machine::Machine;
 use crate::node::Node;
 use crate::paths::{NoWay, Way, latest_for_paths};
 
-/// How long a call may wait here for voters, or for an entry that is committed. Its handler then outlasts an election.
+/// How long a call may wait here for voters, for an entry that is committed, or for the disk. Its handler then outlasts an election.
 const CONFIRMING_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// How long it may wait here for an intent to be settled, or for its replica to reach the mark. A guess.
@@ -50,6 +52,7 @@ pub struct PortReads {
     own_set: BTreeSet<NodeId>,
     paths: RecentPaths,
     map_version: Option<u64>,
+    cold: ColdRows,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a box would be an allocation for each call")]
@@ -59,8 +62,7 @@ pub enum PortCall {
     StatDir(DirectoryRead<StatDir>),
     /// A read by a path that ends early, or leads to a shard that is not here. The caller goes on from there.
     DeadEnd(Way),
-    /// A read by a path that has to be traced, while the coordinator is locked. It begins anew from its message.
-    Untraced(Method, Vec<u8>),
+    Untraced(Untraced),
     /// A read by a path that only a handler can trace. The shard that it probably leads to is confirmed first, which is cheap here.
     Unknown(GroupId, Confirmation),
     Layout(GetLayout),
@@ -77,6 +79,18 @@ pub struct DirectoryRead<Q: PastRead> {
     confirmation: Option<Confirmation>,
     /// How long it had waited when that was over.
     confirmed_after: Duration,
+    /// Only a read that came in a batch waits here for the disk.
+    fetches: Option<Fetches>,
+}
+
+/// A read by a path that has to be traced, while the coordinator is locked or its rows are cold. It begins anew from its message.
+pub struct Untraced {
+    method: Method,
+    message: Vec<u8>,
+    batch: Option<HeldBatch>,
+    /// What the last try lacked, until that is being fetched.
+    miss: Option<Miss>,
+    fetches: Fetches,
 }
 
 /// The path of a call. Its directories are in the read's scope.
@@ -95,6 +109,12 @@ pub struct HeldBatch {
     is_ready: bool,
 }
 
+impl HeldBatch {
+    fn share(&self) -> HeldBatch {
+        HeldBatch { confirmation: self.confirmation.share(), is_ready: self.is_ready }
+    }
+}
+
 impl PortReads {
     pub fn new(node: &Arc<Node>) -> PortReads {
         PortReads {
@@ -106,6 +126,7 @@ impl PortReads {
             own_set: BTreeSet::new(),
             paths: RecentPaths::new(node.index_filler.budget_bytes() / INDEX_BYTES_PER_PATH_BYTE),
             map_version: None,
+            cold: ColdRows::new(node.fetcher.clone()),
         }
     }
 
@@ -117,12 +138,20 @@ impl PortReads {
         batch: Option<&HeldBatch>,
     ) -> Result<DirectoryRead<Q>, RpcError> {
         let read = Read::begin(&self.node, role, self.present, &query, Waits::Never)?;
+        let fetches = batch.map(|_| Fetches::default());
         // The batch's ask left before the path was found.
         let may_share = matches!(read.when, When::Latest { .. })
             && path.is_none_or(|it| self.node.is_path_older_than_replica(it.since, read.shard));
         let batch = batch.filter(|_| may_share);
         let confirmation = batch.map(|it| it.confirmation.share());
-        Ok(DirectoryRead { query, read, path, confirmation, confirmed_after: Duration::ZERO })
+        Ok(DirectoryRead {
+            query,
+            read,
+            path,
+            confirmation,
+            confirmed_after: Duration::ZERO,
+            fetches,
+        })
     }
 
     fn begin_by_path<R: PathRead + PastRead<Value = R::Found>>(
@@ -144,12 +173,24 @@ impl PortReads {
             return Ok(Some(call(self.begin_read(role, read, Some(path), batch)?)));
         }
         let ByPath::<R> { names, mut read } = decode_call(message)?;
+        let untraced = |miss| {
+            let (method, message, batch) =
+                (R::BY_PATH, message.to_vec(), batch.map(HeldBatch::share));
+            PortCall::Untraced(Untraced {
+                method,
+                message,
+                batch,
+                miss,
+                fetches: Fetches::default(),
+            })
+        };
         let way = match self.node.way_at_hand(role, self.present, &names, read.scope())? {
             Ok(way) => way,
-            Err(NoWay::Locked) => {
-                return Ok(Some(PortCall::Untraced(R::BY_PATH, message.to_vec())));
+            Err(NoWay::Locked) => return Ok(Some(untraced(None))),
+            Err(NoWay::Cold(miss)) if batch.is_some() && self.node.fetcher.takes_batches() => {
+                return Ok(Some(untraced(Some(miss))));
             }
-            Err(NoWay::NotInMemory) => {
+            Err(NoWay::Cold(_) | NoWay::NotHere) => {
                 let shard = self.node.expected_shard(&names);
                 let confirmation = batch.map(|it| it.confirmation.share()).unwrap_or_default();
                 let needs_it =
@@ -192,7 +233,7 @@ impl PortReads {
     fn poll_read<Q: Indexed>(
         &mut self,
         role: &Role,
-        DirectoryRead { query, read, path, confirmation, confirmed_after }: &mut DirectoryRead<Q>,
+        DirectoryRead { query, read, path, confirmation, confirmed_after, fetches }: &mut DirectoryRead<Q>,
         waited: Duration,
         reply: Reply<'_>,
     ) -> Result<Progress, RpcError> {
@@ -205,14 +246,26 @@ impl PortReads {
                 read.handle_prepared(self.present)?;
                 (*confirmation, *confirmed_after) = (None, waited);
             }
-            if let Some(Timed { time, value: hit }) = read.step_by_index(&self.node, role, query)? {
+            if fetches.as_ref().is_some_and(Fetches::is_under_way) {
+                break self.look_again(waited, CONFIRMING_TIMEOUT);
+            }
+            // The index would take a second miss for a second reader.
+            if !fetches.as_ref().is_some_and(Fetches::has_begun)
+                && let Some(Timed { time, value: hit }) =
+                    read.step_by_index(&self.node, role, query)?
+            {
                 path.and_then(|it| it.hash).inspect(|&hash| self.paths.handle_hit(hash, &hit));
                 let answer = Timed { time, value: hit.bytes() };
                 break self.send_hit(role, query.scope(), *path, answer, reply)?;
             }
             match read.step(&self.node, role, query)? {
                 Step::Ready(answer) => {
-                    break self.send(role, query.scope(), *path, answer, reply)?;
+                    break match self.send(role, query.scope(), *path, answer, reply)? {
+                        Progress::Answered(bytes) => Progress::Answered(
+                            bytes + fetches.as_ref().map_or(0, Fetches::work_bytes),
+                        ),
+                        left => left,
+                    };
                 }
                 Step::NotYet(Obstacle::Unconfirmed) => {
                     *confirmation = Some(Confirmation::default())
@@ -224,6 +277,12 @@ impl PortReads {
                 }
                 Step::NotYet(Obstacle::Locked) => {
                     break self.look_again(waited, CONFIRMING_TIMEOUT);
+                }
+                Step::NotYet(Obstacle::Cold(miss)) => {
+                    break match fetches.as_mut().is_some_and(|it| self.cold.fetch(miss, it)) {
+                        true => self.look_again(waited, CONFIRMING_TIMEOUT),
+                        false => Progress::LeftToHandler,
+                    };
                 }
                 Step::NotYet(_) => break Progress::LeftToHandler,
             }
@@ -239,6 +298,31 @@ impl PortReads {
             _ => {}
         }
         Ok(progress)
+    }
+
+    /// Nothing once the call has become another.
+    fn poll_untraced(
+        &mut self,
+        role: &Role,
+        call: &mut PortCall,
+        waited: Duration,
+    ) -> Result<Option<Progress>, RpcError> {
+        let PortCall::Untraced(untraced) = call else { return Ok(None) };
+        if untraced.miss.is_none() && !untraced.fetches.is_under_way() {
+            match self.begin(role, untraced.method, &untraced.message, untraced.batch.as_ref())? {
+                Some(PortCall::Untraced(again)) => untraced.miss = again.miss,
+                Some(begun) => {
+                    *call = begun;
+                    return Ok(None);
+                }
+                None => return Ok(Some(Progress::LeftToHandler)),
+            }
+        }
+        let Untraced { miss, fetches, .. } = untraced;
+        Ok(Some(match miss.take().is_none_or(|miss| self.cold.fetch(miss, fetches)) {
+            true => self.look_again(waited, CONFIRMING_TIMEOUT),
+            false => Progress::LeftToHandler,
+        }))
     }
 
     fn send<T: Serialize>(
@@ -409,16 +493,10 @@ impl FastPath for PortReads {
                 Ok(reply.send(&Walked::<()> { dirs: way.dirs.clone(), answer: None }))
             }
             PortCall::Layout(call) => Ok(self.poll_layout(role, call, waited, reply)),
-            PortCall::Untraced(method, message) => {
-                match self.begin(role, *method, message, None)? {
-                    Some(PortCall::Untraced(..)) => Ok(self.look_again(waited, CONFIRMING_TIMEOUT)),
-                    Some(begun) => {
-                        *call = begun;
-                        self.poll(role, call, waited, reply)
-                    }
-                    None => Ok(Progress::LeftToHandler),
-                }
-            }
+            PortCall::Untraced(_) => match self.poll_untraced(role, call, waited)? {
+                Some(progress) => Ok(progress),
+                None => self.poll(role, call, waited, reply),
+            },
             PortCall::Unknown(group, confirmation) => {
                 Ok(match self.confirm(*group, confirmation, waited) {
                     Ok(None) => Progress::LeftConfirmed(*group),
@@ -430,6 +508,10 @@ impl FastPath for PortReads {
             PortCall::Ask(ask) => Ok(reply.send(&self.node.host.answer_ask(*ask))),
             PortCall::GetMark => Ok(reply.send(&self.node.mark_for_peer(role)?)),
         }
+    }
+
+    fn end_round(&mut self) {
+        self.cold.submit();
     }
 
     fn deadline(&self) -> Instant {

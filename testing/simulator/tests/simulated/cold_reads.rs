@@ -3,16 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tidewater_consensus::Limits;
 use tidewater_kv::KvError;
-use tidewater_protocol::{GroupId, NodeId};
+use tidewater_protocol::by_path::ByPath;
+use tidewater_protocol::read::Lookup;
+use tidewater_protocol::{DirId, FsError, GroupId, NodeId, Role, User};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Node, Shape};
 use tidewater_simulator::sim::{Death, Machine};
 use tokio::time::{Instant, sleep};
 
+use crate::read_port::{LATEST, counts, name, scope, together, warm_caller};
 use crate::{EAST, check};
 
 const NAME: &str = "cold-file";
@@ -138,4 +141,49 @@ fn a_disk_error_stops_the_node_though_its_reader_has_long_gone() {
         nodes.iter().for_each(Node::start);
         Ok(())
     });
+}
+
+/// Each caller has a cold path of its own, and every other one asks for a name that is missing.
+#[test]
+fn a_batch_of_cold_reads_needs_no_handlers_unless_the_disk_is_slow() {
+    const CALLERS: usize = 24;
+    for (latency_ms, are_handed_over) in [(2, false), (200, true)] {
+        check(0..3, shape(), async |cluster| {
+            let writer = cluster.caller(EAST).await?;
+            for number in 0..CALLERS {
+                writer.must(format!("mkdir /d{number}")).await?;
+                writer.must(format!("put /d{number}/f{number} 1")).await?;
+            }
+            let nodes = cold_nodes(cluster).await?;
+            sleep(Duration::from_secs(3)).await;
+            let node = &nodes[0];
+            warm_caller(cluster, node).await?;
+            let crowd = (0..CALLERS).map(|_| cluster.port_caller(node, Role::Host));
+            let mut crowd = try_join_all(crowd).await?;
+            let fetched = Arc::<Mutex<usize>>::default();
+            let count = fetched.clone();
+            cluster.meta_disks(node.id).on_read(move |_| {
+                *count.lock() += 1;
+                Ok(())
+            });
+            let before = counts(cluster, node).await.handed_over;
+
+            node.machine.set_disk_latency(latency_ms..=latency_ms);
+            let reads = crowd.iter_mut().enumerate().map(async |(number, caller)| {
+                let file = name(&format!("f{}", number - number % 2));
+                let scope = scope(&User::ROOT, LATEST, DirId::ROOT);
+                let read = Lookup { scope, name: file, is_of_walk: false };
+                let call = ByPath { names: vec![name(&format!("d{number}"))], read };
+                caller.call(&call).await.unwrap().answer.unwrap().value.map(drop)
+            });
+            let found = together(node, join_all(reads)).await;
+            heal_disks(&nodes);
+
+            assert_eq!(found, [Ok(()), Err(FsError::NotFound)].repeat(CALLERS / 2));
+            assert!(*fetched.lock() >= CALLERS, "the rows were in memory");
+            let handed_over = counts(cluster, node).await.handed_over - before;
+            assert_eq!(handed_over > 2, are_handed_over, "{handed_over} went to handlers");
+            Ok(())
+        });
+    }
 }

@@ -42,7 +42,7 @@ pub async fn stat(
     Ok(caller.call(&lookup).await?.value)
 }
 
-async fn counts(cluster: &Cluster, node: &Node) -> PortCounts {
+pub async fn counts(cluster: &Cluster, node: &Node) -> PortCounts {
     match cluster.observer.call(node.machine.name(), &Vitals).await.unwrap().duties {
         RoleStats::Meta { port, .. } => port,
         RoleStats::Storage { .. } => unreachable!("it is a metadata node"),
@@ -302,18 +302,22 @@ fn a_held_read_never_finds_a_moved_directory_without_what_it_had_before_the_move
     });
 }
 
-/// The network spreads calls out, so these gather in the socket of a paused node.
 async fn stat_together(
     node: &Node,
     crowd: &mut [PortCaller],
     entry: &str,
 ) -> Vec<Result<Result<Found, FsError>, RpcError>> {
+    together(node, join_all(crowd.iter_mut().map(|caller| stat(caller, entry)))).await
+}
+
+/// The network spreads calls out, so these gather in the socket of a paused node.
+pub async fn together<T>(node: &Node, calls: impl Future<Output = T>) -> T {
     node.machine.set_paused(true);
     let resume = async {
         sleep(Duration::from_millis(10)).await;
         node.machine.set_paused(false);
     };
-    join(join_all(crowd.iter_mut().map(|caller| stat(caller, entry))), resume).await.0
+    join(calls, resume).await.0
 }
 
 fn with_learners(learners: usize) -> Shape {

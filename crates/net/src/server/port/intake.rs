@@ -170,7 +170,8 @@ mod tests {
             let start = Instant::now();
             let mut intake = Intake::new(start);
             for ms in 1..=10 {
-                (0..calls_per_ms).for_each(|call| intake.handle_call(ms * calls_per_ms + call, None));
+                (0..calls_per_ms)
+                    .for_each(|call| intake.handle_call(ms * calls_per_ms + call, None));
                 intake.end_round(start + MS * ms as u32, false);
             }
             (intake.gathers_until(start).unwrap() - (start + 10 * MS)).as_micros()

@@ -79,6 +79,9 @@ pub trait FastPath: Send + 'static {
         reply: Reply<'_>,
     ) -> Result<Progress, RpcError>;
 
+    /// No further call is polled until the next round.
+    fn end_round(&mut self);
+
     /// When the calls and batches that wait must be polled again, even if nothing arrives.
     fn deadline(&self) -> Instant;
 

@@ -165,6 +165,7 @@ impl<F: FastPath> Round<F> {
             has_backlog |= self.serve_held();
             self.call_peers();
         }
+        self.fast_path.end_round();
         self.waiting.append(&mut self.arrivals);
         self.outgoing.send(&*self.shared.clients);
 
