@@ -30,6 +30,9 @@ const MAX_RETURN_GAP_PER_CALL: Duration = Duration::from_micros(25);
 /// The pace is measured over this long. A guess.
 const PACE_WINDOW: Duration = Duration::from_millis(20);
 
+/// Deferring a packet takes about half as long as serving a call, since both are mostly the kernel's work.
+const DEFERRALS_PER_CALL: u32 = 2;
+
 /// Beyond 10,000 clients of one user, they come back closer together.
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 
@@ -44,20 +47,24 @@ pub struct Backlog<P> {
     pace: Pace,
 }
 
-/// How fast calls are served while there is a backlog.
+/// How fast calls are served while there is a backlog, or would be if none had to be deferred.
 #[derive(Default)]
 struct Pace {
-    /// When the present window began, and how many calls have been served in it.
+    /// When the present window began, and how much work has been done in it.
     window: Option<(Instant, u32)>,
     per_call: Option<Duration>,
 }
 
 impl Pace {
-    fn handle_served(&mut self, calls: u32, now: Instant) {
-        let (began, served) = self.window.get_or_insert((now, 0));
-        *served += calls;
+    /// After a stall, all that has queued is too old, and for a while nothing is served. That must not pass for a slow port.
+    fn handle_verdict(&mut self, verdict: Verdict, calls: u32, now: Instant) {
+        let (began, work) = self.window.get_or_insert((now, 0));
+        *work += match verdict {
+            Verdict::Serve { .. } => DEFERRALS_PER_CALL * calls,
+            Verdict::Defer(_) => 1,
+        };
         if now - *began >= PACE_WINDOW {
-            self.per_call = (now - *began).checked_div(*served);
+            self.per_call = ((now - *began) * DEFERRALS_PER_CALL).checked_div(*work);
             self.window = None;
         }
     }
@@ -135,9 +142,7 @@ impl<P> Backlog<P> {
             waited if waited < MAX_WAIT => Verdict::Serve { is_crowded: waited >= CROWDED_WAIT },
             _ => Verdict::Defer(self.book_return(uid, calls, now)),
         };
-        if let Verdict::Serve { .. } = verdict {
-            self.pace.handle_served(calls, now);
-        }
+        self.pace.handle_verdict(verdict, calls, now);
         // Time without a backlog says nothing of how fast the port can be.
         self.pace.window.take_if(|_| self.lines.is_empty());
         Some((packet, verdict))
@@ -194,6 +199,22 @@ mod tests {
         (0..=2000).for_each(|number| _ = backlog.pop(start + number * MS / 100));
         let pauses = Vec::from_iter((0..5000).map(|_| backlog.book_return(1, 1, start + 20 * MS)));
         assert_eq!(pauses[4999].as_millis(), 149);
+    }
+
+    #[test]
+    fn a_port_that_only_defers_for_a_while_is_not_taken_for_slow() {
+        let (mut backlog, start) = (Backlog::default(), Instant::now());
+        for number in 0..5000 {
+            let now = start + MAX_WAIT + number * MS / 100;
+            let came = if number % 50 == 0 { now } else { now - MAX_WAIT };
+            backlog.push(1, came, 1, ());
+            (number > 0).then(|| backlog.pop(now));
+        }
+        assert!(
+            backlog.pace.per_call.is_some_and(|it| it < MS / 40),
+            "{:?}",
+            backlog.pace.per_call
+        );
     }
 
     #[test]
