@@ -139,8 +139,12 @@ impl Link {
 
     /// Whether datagrams get through.
     pub async fn probe(&self, channel: &Arc<Channel>) -> bool {
+        self.probe_with(channel, Bytes::new()).await
+    }
+
+    async fn probe_with(&self, channel: &Arc<Channel>, message: Bytes) -> bool {
         // The probe has no method, so the server declines it.
-        let (heard, probe) = (channel.heard(), Outgoing::read(0, Bytes::new(), 0));
+        let (heard, probe) = (channel.heard(), Outgoing::read(0, message, 0));
         if let Some(open) = channel.clone().call(probe, Instant::now()) {
             Box::pin(self.until_answered(open)).await;
         }
@@ -193,12 +197,13 @@ impl Link {
             return Ok(None);
         };
         // A probe that is late counts toward the link's silence.
-        let channel = open.channel.clone();
+        // Each also recalls the call, which the server then declines if its packet has not come.
+        let (channel, id) = (open.channel.clone(), open.id());
         let probes = async {
             let began = Instant::now();
             loop {
                 sleep(WRITE_PROBE_INTERVAL.max(began.elapsed() / 2)).await;
-                self.probe(&channel).await;
+                self.probe_with(&channel, Bytes::copy_from_slice(&id.to_le_bytes())).await;
             }
         };
         let event = tokio::select! {

@@ -49,7 +49,12 @@ impl PortCaller {
 
     /// Waits for the answer to the last call that was sealed.
     pub async fn answer<C: Call>(&mut self) -> Result<C::Reply, RpcError> {
-        let (id, mut result) = (self.calls, None);
+        self.answer_to::<C>(self.calls).await
+    }
+
+    /// The same for any call. They are numbered from 1, and answers to the others are dropped meanwhile.
+    pub async fn answer_to<C: Call>(&mut self, id: u64) -> Result<C::Reply, RpcError> {
+        let mut result = None;
         while result.is_none() {
             let mut take = |packet: &mut [u8], _| {
                 self.session.open(packet, |answer| match answer.outcome {

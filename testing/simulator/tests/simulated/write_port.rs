@@ -135,6 +135,63 @@ fn a_lost_packet_either_way_costs_a_repeat_over_the_connection() {
     }
 }
 
+#[test]
+fn a_write_whose_packet_is_lost_is_recalled_long_before_its_timeout() {
+    check(0..2, one_voter(), async |cluster| {
+        let member = member_of_a_crowd(cluster).await?;
+        let route = Route::one_way(Side::of([&member.machine]), Side::Rest);
+        let (loss, began) = (cluster.world.afflict(route, Trouble::NoDatagrams), Instant::now());
+        let mend = async {
+            sleep(10 * MS).await;
+            cluster.world.mend(loss);
+        };
+        tokio::join!(member.must("mkdir /once"), mend).0?;
+        assert!((200 * MS..400 * MS).contains(&began.elapsed()), "{:?}", began.elapsed());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_is_recalled_only_before_it_has_come_and_then_never_runs() {
+    check_and_catch(
+        (Bug::RunWriteFromEachPacket, "recalled"),
+        0..1,
+        one_voter(),
+        async |cluster| {
+            let caller = cluster.caller(EAST).await?;
+            caller.script(&["put /a 1", "put /b 1"]).await?;
+            let node = cluster.leader(GroupId::Coordinator).await?;
+            let mut sender = cluster.port_caller(&node, Role::Host).await?;
+            let at =
+                |name| Place { dir: Resolved::handle(DirId::ROOT), name: Name::new(name).unwrap() };
+            for (sequence, name, is_late) in [(0, "a", false), (1, "b", true)] {
+                let op =
+                    Op::Move { from: at(name), to: at("c"), replace: true, maybe_directory: false };
+                let id =
+                    RequestId { first_sent: caller.client.now(), client: ClientId(1), sequence };
+                let message = codec::encode_message(&Mutate::new(id, User::ROOT, op));
+                let write = sender.seal(Method::Mutate as u8, &message);
+                let call_id = 2 * sequence + 1;
+                let recall = sender.seal(0, &call_id.to_le_bytes());
+                for packet in if is_late { [recall, write] } else { [write, recall] } {
+                    sender.send(&packet);
+                    sleep(2 * MS).await;
+                }
+                let is_declined =
+                    sender.answer_to::<Mutate>(call_id).await == Err(RpcError::Unreachable);
+                assert_eq!(is_declined, is_late);
+            }
+            sleep(1000 * MS).await;
+            caller
+                .client
+                .stat("/b")
+                .await
+                .map(drop)
+                .or(Err(Violation("a recalled write has run".into())))
+        },
+    );
+}
+
 /// The packet is overtaken by its own repeat, by the cancellation, and by the client's next write.
 #[test]
 fn a_write_whose_packet_comes_late_does_not_undo_the_next() {

@@ -378,7 +378,8 @@ impl<F: FastPath> Round<F> {
             }
             let method = Method::from_number(call.method).filter(|it| it.may_go_by_datagram());
             let Some(method) = method else {
-                self.outgoing.replies.decline(call.id);
+                let declined = super::writes::recall(to, call).into_iter().chain([call.id]);
+                declined.for_each(|id| self.outgoing.replies.decline(id));
                 continue;
             };
             let is_repeat = to.caller.is_repeat(call.id);

@@ -6,6 +6,8 @@
 //! A failure must prove that the write has not run, as it does on a connection. It does, since the client sends a write
 //! this way only once and the port opens each packet only once. So a write is never declined or deferred once it is
 //! here. Where a connection would be closed, the port stays silent, and the client repeats the write over its connection.
+//!
+//! A client cannot tell a lost packet from a slow write, so it [`recall`]s one that is late.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -85,6 +87,12 @@ pub fn take(
     shared.writes.writes.lock().push_back(Arrived { frame, budget, sender });
     shared.writes.task.wake();
     Ok(())
+}
+
+/// The id of the write that a `probe` recalls, if that has not come. It then never runs, since [`take`] takes it for a repeat.
+pub fn recall(to: &ReplyTo, probe: CallRef) -> Option<u64> {
+    let id = u64::from_le_bytes(probe.message.try_into().ok()?);
+    (probe.method == 0 && id < probe.id && !to.caller.is_repeat(id)).then_some(id)
 }
 
 /// The task. It never returns.
