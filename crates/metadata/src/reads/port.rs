@@ -394,12 +394,6 @@ impl PortReads {
     }
 }
 
-/// The name in an encoded [`Lookup`], which usually ends in that, after its length. Only the prefetch goes by this.
-fn guess_name(lookup: &[u8]) -> &[u8] {
-    let len = lookup.iter().rev().enumerate().position(|(after, &byte)| usize::from(byte) == after);
-    &lookup[lookup.len() - len.unwrap_or(0)..]
-}
-
 impl FastPath for PortReads {
     type Call = PortCall;
     type Batch = HeldBatch;
@@ -450,9 +444,10 @@ impl FastPath for PortReads {
             found.extend(self.paths.guess(hash).inspect(|&it| prefetch(it)).map(|it| (it, lookup)));
         }
         found.iter().for_each(|(path, _)| path.hint.prefetch());
+        let name_in = |message| Some(codec::decode_message::<Lookup>(message).ok()?.name);
         Hint::prefetch_values(found.iter().map(|&(path, lookup)| {
             self.node.host.prefetch(self.node.shards.of(path.dir()).into());
-            (&path.hint, lookup.map(guess_name))
+            (&path.hint, lookup.and_then(name_in))
         }));
     }
 
@@ -563,14 +558,4 @@ impl FastPath for PortReads {
         self.confirmer.handle_failure(at);
         self.next_look.get_or_insert(self.now + POLL_PERIOD);
     }
-}
-
-#[test]
-fn the_name_of_a_usual_lookup_is_guessed() {
-    use tidewater_protocol::{DirId, Name, Resolved, User};
-
-    let (when, dir) = (When::Latest { seen: Time(7) }, Resolved::handle(DirId::ROOT));
-    let (scope, name) = (Scope { user: User::ROOT, when, dir }, Name::new("file-07").unwrap());
-    let lookup = codec::encode_message(&Lookup { scope, name, is_of_walk: false });
-    assert_eq!([&lookup[..], &[], &[9]].map(guess_name), [&b"file-07"[..], b"", b""]);
 }

@@ -169,7 +169,7 @@ impl FlatDirectory {
     }
 
     /// Returns the first cell that `name` could have.
-    pub fn prefetch_cell(&self, name: &[u8]) -> usize {
+    pub fn prefetch_cell(&self, name: &Name) -> usize {
         let cell = probe(name, self.mask).1.next().unwrap_or(0);
         prefetch(&self.bytes[cell]);
         cell
@@ -190,7 +190,7 @@ impl FlatDirectory {
 
     /// The guard of `name`, and where its value is. That is empty if it was too long.
     fn entry(&self, name: &Name) -> Option<(u8, Range<usize>)> {
-        let (tag, places) = probe(name.as_bytes(), self.mask);
+        let (tag, places) = probe(name, self.mask);
         let cells = places.map(|at| cell_at(&self.bytes, at)).take_while(|&cell| cell != 0);
         cells.filter(|cell| cell & !OFFSET_MASK == tag).find_map(|cell| {
             let at = (cell & OFFSET_MASK) as usize;
@@ -209,8 +209,8 @@ impl Drop for FlatDirectory {
 }
 
 /// The bits of a cell that tell `name` from most others, and the cells to try for it. Some are always empty.
-fn probe(name: &[u8], mask: u32) -> (u32, impl Iterator<Item = usize> + use<>) {
-    let hash = FixedState::default().hash_one(name);
+fn probe(name: &Name, mask: u32) -> (u32, impl Iterator<Item = usize> + use<>) {
+    let hash = FixedState::default().hash_one(name.as_bytes());
     let places = (0..=mask).map(move |step| ((hash >> 32) as u32).wrapping_add(step) & mask);
     (hash as u32 & !OFFSET_MASK, places.map(|cell| CELL_BYTES * cell as usize))
 }
@@ -231,7 +231,7 @@ fn guard_of(found: &Found, guards: &mut Vec<Access>) -> u8 {
 }
 
 fn add_entry(bytes: &mut Vec<u8>, mask: u32, name: &Name, guard: u8, found: &Found) {
-    let (start, (tag, mut places)) = (bytes.len(), probe(name.as_bytes(), mask));
+    let (start, (tag, mut places)) = (bytes.len(), probe(name, mask));
     let cell = places.find(|&at| cell_at(bytes, at) == 0).expect("there are more cells than names");
     bytes[cell..][..CELL_BYTES].copy_from_slice(&(tag | start as u32).to_le_bytes());
     bytes.extend([name.as_bytes().len() as u8, guard, 0, 0]);

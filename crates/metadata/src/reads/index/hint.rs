@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 
 use smallvec::SmallVec;
 use tidewater_buffers::prefetch_address;
+use tidewater_protocol::Name;
 
 use super::Hit;
 use super::flat::FlatDirectory;
@@ -27,11 +28,11 @@ impl Hint {
     }
 
     /// The other steps, for reads of a name or else of the first page.
-    pub fn prefetch_values<'a>(reads: impl Iterator<Item = (&'a Hint, Option<&'a [u8]>)>) {
+    pub fn prefetch_values<'a>(reads: impl Iterator<Item = (&'a Hint, Option<Name>)>) {
         let mut lookups = SmallVec::<[_; 32]>::new();
         for (directory, name) in reads.filter_map(|(hint, name)| Some((hint.0.upgrade()?, name))) {
             match name {
-                Some(name) => lookups.push((directory.prefetch_cell(name), directory)),
+                Some(name) => lookups.push((directory.prefetch_cell(&name), directory)),
                 None => directory.prefetch_page(),
             }
         }
