@@ -77,4 +77,4 @@ The rest is flat. Of the samples at 90,000 a second, the kernel has 45%, copying
 - **One verdict for a shard and round.** A round has fewer calls than there are shards. Judging costs 4% of a voter's port, and nothing elsewhere.
 - From the study: caches in clients (a perfect one would hit 8% if entries last a second), and a cheaper tide mark (without clocks, some quorum must be asked for each round).
 
-Commit 61b2cc2e gathers a crowd's reads for 2 ms, so that fewer rounds pay their fixed cost. It is in the history and not in the code, and was never run.
+Commit 61b2cc2e gathers a crowd's reads for 2 ms, so that fewer rounds pay their fixed cost. It was [measured and taken](longer-rounds.md) later.

@@ -73,7 +73,7 @@ A cold write is slower than it was, probably because it now changes threads and 
 
 ## What stands in the way
 
-- The aged crowd must be measured with cores to spare, and its 5.5 requests a call explained.
+- The aged crowd must be measured with cores to spare. Its 5.5 requests a call were [the preload's fault](cold-reads.md).
 - **One guess is left.** A lightly loaded node still [syncs on its one thread](one-thread-when-enough.md) while its disk has been quick, and a stall then holds its tasks up for 40 ms.
   Without that, a lone client on tmpfs made 1,074, 675 and 1,364 creates a second, against 1,083, 990 and 1,445 in the same turns on a busy machine. We kept it until a quiet machine has shown the price.
   To remove it, call `blocking` in place of `blocking_timed` in the driver and for the tide mark.

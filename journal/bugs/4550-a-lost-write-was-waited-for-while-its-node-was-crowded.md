@@ -11,6 +11,6 @@ All were writes of clients in the primary, and nearly all had begun in the secon
 
 **What is inferred.** No record shows that those writes had lost a packet, though the bare echo beside them lost some. Nor does this say why none of those that ended was a move.
 
-**The option that lost.** The probe that watches a write's node could ask whether the node has that write. A loss would then cost 200 ms and not 5 s, but the port would have to keep each caller's open writes.
+**Since then** the probe that watches a write's node [recalls a write that has not come](../stalls-that-grow.md), so that loss costs 200 ms. The timeout is left for a lost reply.
 
 **Test.** `a_write_whose_packet_is_lost_is_repeated_though_its_node_stays_crowded`.
