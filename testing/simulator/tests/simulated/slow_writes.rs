@@ -90,9 +90,19 @@ fn a_leader_that_runs_in_fits_and_a_late_tide_mark_cost_no_write_a_second_call()
     });
 }
 
-/// Each reply to a read says that the node is crowded, which is a reason to wait for a read, and none to wait for a lost packet.
 #[test]
 fn a_write_whose_packet_is_lost_is_repeated_though_its_node_stays_crowded() {
+    check_loss_at_a_crowded_node(false, 200 * MS..10_000 * MS);
+}
+
+/// No recall helps here, so the write's timeout must run out.
+#[test]
+fn a_write_whose_reply_is_lost_is_repeated_though_its_node_stays_crowded() {
+    check_loss_at_a_crowded_node(true, 1000 * MS..10_000 * MS);
+}
+
+/// Each reply to a read says that the node is crowded, which is a reason to wait for a read, and none to wait for a lost packet.
+fn check_loss_at_a_crowded_node(loses_reply: bool, takes: std::ops::Range<Duration>) {
     check(Shape { voters: 1, ..Shape::default() }, async |cluster| {
         let (caller, others) = (cluster.caller(EAST).await?, crowd(cluster, EAST, 300).await);
         let writer = caller.client.with_timeout(30_000 * MS);
@@ -111,11 +121,14 @@ fn a_write_whose_packet_is_lost_is_repeated_though_its_node_stays_crowded() {
         let write = async {
             sleep(150 * MS).await;
             writer.stat("/file").await.unwrap();
-            let route = Route::one_way(Side::of([&caller.machine]), Side::Rest);
+            let (route, lasts) = match loses_reply {
+                true => (Route::one_way(Side::Rest, Side::of([&caller.machine])), 100 * MS),
+                false => (Route::one_way(Side::of([&caller.machine]), Side::Rest), 20 * MS),
+            };
             let (loss, began) =
                 (cluster.world.afflict(route, Trouble::NoDatagrams), Instant::now());
             let reads = async {
-                sleep(20 * MS).await;
+                sleep(lasts).await;
                 cluster.world.mend(loss);
                 node.set_time_per_datagram_byte(Duration::from_micros(2));
                 while !is_over.get() {
@@ -130,7 +143,7 @@ fn a_write_whose_packet_is_lost_is_repeated_though_its_node_stays_crowded() {
             tokio::join!(write, reads).0
         };
         let took = tokio::join!(write, load).0.map_err(Violation::of)?;
-        assert!((1000 * MS..10_000 * MS).contains(&took), "{took:?}");
+        assert!(takes.contains(&took), "{took:?}");
         Ok(())
     });
 }

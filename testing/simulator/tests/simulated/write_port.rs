@@ -182,6 +182,8 @@ fn a_write_is_recalled_only_before_it_has_come_and_then_never_runs() {
                 assert_eq!(is_declined, is_late);
             }
             sleep(1000 * MS).await;
+            // The record has neither move, so the one that ran is undone.
+            caller.client.rename("/c", "/a").await.map_err(Violation::of)?;
             caller
                 .client
                 .stat("/b")
