@@ -22,24 +22,11 @@ impl Returns {
 
     /// The pause for the next caller who acts for `uid`, so as to come back `gap` after the last.
     pub fn book(&mut self, uid: u32, gap: Duration, now: Instant) -> Duration {
-        self.book_within(uid, gap, Duration::MAX, now)
-    }
-
-    /// The same, but the pause is longer than the shortest by no more than `slack`.
-    pub fn book_within(
-        &mut self,
-        uid: u32,
-        gap: Duration,
-        slack: Duration,
-        now: Instant,
-    ) -> Duration {
-        let (shortest, longest) = self.pauses.clone().into_inner();
         if self.last_by_uid.len() == self.last_by_uid.capacity() {
             self.last_by_uid.retain(|_, last| *last > now);
         }
         let last = self.last_by_uid.entry(uid).or_insert(now);
-        let pause =
-            (*last + gap - now).clamp(shortest, longest.min(shortest.saturating_add(slack)));
+        let pause = (*last + gap - now).clamp(*self.pauses.start(), *self.pauses.end());
         *last = now + pause;
         pause
     }

@@ -45,16 +45,6 @@ pub struct Backlog<P> {
     turns: Turns,
     returns: Returns,
     pace: Pace,
-    overload: Option<Overload>,
-}
-
-/// A stretch of time in which some caller is always away. A port cannot call anybody back once it has caught up, so it asks for no
-/// longer a pause than this has lasted. That is exponential backoff: a short stall ends soon, and a flood gets long pauses.
-#[derive(Clone, Copy)]
-struct Overload {
-    began: Instant,
-    /// When the last caller will have come back, and have been served or deferred again.
-    ends: Instant,
 }
 
 /// How fast calls are served while there is a backlog, or would be if none had to be deferred.
@@ -114,7 +104,7 @@ pub enum Verdict {
 impl<P> Default for Backlog<P> {
     fn default() -> Backlog<P> {
         let (lines, turns, pace) = Default::default();
-        Backlog { lines, turns, returns: Returns::new(MAX_WAIT..=MAX_PAUSE), pace, overload: None }
+        Backlog { lines, turns, returns: Returns::new(MAX_WAIT..=MAX_PAUSE), pace }
     }
 }
 
@@ -163,12 +153,7 @@ impl<P> Backlog<P> {
         let users = self.lines.len().max(1) as u32;
         let paced =
             self.pace.per_call.map(|it| it.saturating_mul(2 * calls.max(1)).saturating_mul(users));
-        let gap = paced.map_or(longest, |it| it.min(longest));
-        let overload = self.overload.filter(|it| now < it.ends);
-        let Overload { began, ends } = overload.unwrap_or(Overload { began: now, ends: now });
-        let pause = self.returns.book_within(uid, gap, now - began, now);
-        self.overload = Some(Overload { began, ends: ends.max(now + pause + 2 * MAX_WAIT) });
-        pause
+        self.returns.book(uid, paced.map_or(longest, |it| it.min(longest)), now)
     }
 }
 
@@ -177,26 +162,6 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
-
-    /// One that has been overloaded for long enough to ask for any pause, and the time.
-    fn long_overloaded() -> (Backlog<()>, Instant) {
-        let began = Instant::now();
-        let overload = Some(Overload { began, ends: began + 2 * MAX_PAUSE });
-        (Backlog { overload, ..Backlog::default() }, began + MAX_PAUSE)
-    }
-
-    #[test]
-    fn no_pause_is_much_longer_than_the_overload_has_lasted() {
-        let (mut backlog, start) = (Backlog::<()>::default(), Instant::now());
-        let longest_ms = |at_ms: u32| {
-            let pauses = (0..20_000).map(|_| backlog.book_return(1, 1, start + at_ms * MS));
-            pauses.max().unwrap().as_millis()
-        };
-        assert_eq!(
-            [0, 100, 300, 700, 1500, 3100, 9000].map(longest_ms),
-            [50, 150, 350, 750, 1550, 2000, 50]
-        );
-    }
 
     #[test]
     fn a_packet_waits_behind_at_most_one_of_each_other_user() {
@@ -229,7 +194,7 @@ mod tests {
 
     #[test]
     fn a_port_that_serves_fast_has_its_crowd_back_sooner() {
-        let (mut backlog, start) = long_overloaded();
+        let (mut backlog, start) = (Backlog::default(), Instant::now());
         (0..3000).for_each(|_| backlog.push(1, start, 1, ()));
         (0..=2000).for_each(|number| _ = backlog.pop(start + number * MS / 100));
         let pauses = Vec::from_iter((0..5000).map(|_| backlog.book_return(1, 1, start + 20 * MS)));
@@ -254,7 +219,7 @@ mod tests {
 
     #[test]
     fn the_wait_decides_and_a_crowd_comes_back_one_by_one() {
-        let (mut backlog, now) = long_overloaded();
+        let (mut backlog, now) = (Backlog::default(), Instant::now() + MAX_WAIT);
         let mut verdict = |uid, waited_ms: u32| {
             backlog.push(uid, now - waited_ms * MS, 1, ());
             backlog.pop(now).unwrap().1
