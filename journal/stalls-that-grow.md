@@ -12,8 +12,8 @@ At `b0b17178` reads then waited for up to 2.0 and 1.7 s, and 15 and 12 writes fa
 **Deferred readers were sent away for too long.** They come back at half of the pace at which the port has lately served calls. After a stall nearly all that has queued is too old, so the port defers much and serves little, and took itself for slow.
 Each of a client's packets also booked a turn of its own. So pauses reached their limit of 2 s, and the port caught up and idled, since it cannot call anybody back.
 
-- The pace now counts a deferral as half a call.
-- No pause exceeds the shortest by more than the overload has lasted. That is exponential backoff, kept by the server. A flood still reaches pauses of 2 s, after 2 s.
+- **Kept:** the pace counts a deferral as half a call.
+- **Built and taken back** (`7a032c53`): a bound, so that no pause exceeds the shortest by more than the overload has lasted. That is exponential backoff, kept by the server.
 
 **A write's datagram was lost when the socket overflowed**, and a client that has heard of a crowd waits 5 s for a write. [4550](bugs/4550-a-lost-write-was-waited-for-while-its-node-was-crowded.md) had only bounded that.
 The probes that watch a late write now *recall* it by its call's id. A node that has not had that call notes it as seen, and declines it. The window that already keeps a write from running twice then keeps it from running at all, so the node needs no new state.
@@ -27,11 +27,18 @@ One load of 75,000 a second from 10,000 clients, on three cores of servers and f
 |---|---|---|---|---|
 | | | | 1,560, and 5,193 for those that failed | 12 |
 | | | yes | 1,734 | 0 |
-| yes | | yes | 1,039 | 0 |
+| **yes** | | **yes** | **1,039** | 0 |
 | | yes | yes | 836 | 0 |
 | yes | yes | yes | 857; 876 | 0 |
 
-The bound alone does as well after a stall. The pace is kept for a long overload, in which the bound does nothing, and that was not measured by itself.
+Callers who come back sooner are deferred again more often. `simulated/floods.rs` makes 20,000 calls in a flood, and allows fewer deferrals than that:
+
+| | Before | The pace | The bound |
+|---|---|---|---|
+| The flood is served in, ms | 1,131 | 963 | 825 |
+| Deferrals | 14,842 | 17,998 | 20,308 |
+
+So the bound failed that test, and most of its gain is had without it.
 
 ## Idle cores under overload
 
@@ -39,4 +46,4 @@ At `b0b17178`, with 220,000 a second offered to three cores, 157,000 were served
 
 ## What stands in the way
 
-A stall of 200 ms still makes some calls wait four times as long. The load generator is itself up to 370 ms late meanwhile, since a late call costs it hedges, pings and the retry loop.
+A stall of 200 ms still makes some calls wait five times as long. The load generator is itself up to 370 ms late meanwhile, since a late call costs it hedges, pings and the retry loop.
