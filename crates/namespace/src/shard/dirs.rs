@@ -17,7 +17,7 @@ use crate::Inspection;
 use crate::rules::{ROOT_ACCESS, times_at};
 use crate::table::Table;
 
-const DIRS: Table<DirId, Live> = Table::new(b'd');
+pub const DIRS: Table<DirId, Live> = Table::new(b'd');
 pub const ENTRIES: Table<(DirId, Name), Found> = Table::in_runs(b'e');
 
 /// The tables of a [`WholeDirectory`](super::WholeDirectory). Their keys begin with its id.
@@ -248,6 +248,9 @@ pub fn make(
     access: Access,
 ) {
     debug_assert!(!DIRS.scan(state, &dir, &()).any(|row| row.is_ok()), "{dir} is made twice");
+    // The first write to it would otherwise search the store for both.
+    DIRS.note_absent(state, &dir);
+    ENTRIES.note_absent(state, &dir);
     DIRS.insert(state, &dir, &empty(time, offset.date_of(time), parent, access));
 }
 
