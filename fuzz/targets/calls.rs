@@ -20,6 +20,7 @@ use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::node::{
     AwaitLeader, CatchUp, FindMetadata, GetSetMark, Hello, Instant, ReadClock, Status, TakeNumber,
 };
+use tidewater_protocol::policy::{FindCopies, GetPolicies, ListPolicies};
 use tidewater_protocol::quota::{GetRoom, ListOwners, ListQuotas, PurgeHistory};
 use tidewater_protocol::read::{
     AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup,
@@ -143,6 +144,9 @@ impl Attacker<'_> {
             Method::GetRoom => self.call::<GetRoom>(Meta).await,
             Method::ListQuotas => self.call::<ListQuotas>(Meta).await,
             Method::ListOwners => self.call::<ListOwners>(Meta).await,
+            Method::GetPolicies => self.call::<GetPolicies>(Meta).await,
+            Method::ListPolicies => self.call::<ListPolicies>(Meta).await,
+            Method::FindCopies => self.call::<FindCopies>(Meta).await,
             Method::PurgeHistory => self.call::<PurgeHistory>(Meta).await,
             Method::LookForLost => self.call::<LookForLost>(Meta).await,
             other => panic!("clients may call {other:?}, so it belongs here"),

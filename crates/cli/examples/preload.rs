@@ -278,6 +278,7 @@ impl Loader<'_> {
                     moved_size: 0,
                     cut_short: None,
                     saved_early: None,
+                    regions: None,
                     access_changes: Default::default(),
                     xattrs: Xattrs::default(),
                 };

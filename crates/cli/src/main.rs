@@ -35,6 +35,7 @@ mod options;
 mod output;
 mod paths;
 mod permissions;
+mod policy;
 mod process;
 mod put;
 mod quota;
@@ -102,6 +103,7 @@ enum Command {
     Watch(watch::Watch),
     Df(df::Df),
     Quota(quota::Quota),
+    Policy(policy::Policy),
     Mkdir(change::Mkdir),
     Cp(cp::Cp),
     Mv(change::Mv),
@@ -155,6 +157,7 @@ impl Command {
             Command::Rmdir(command) => block_on(command.run(options)),
             Command::History(command) => block_on(command.run(options)),
             Command::Restore(command) => block_on(command.run(options)),
+            Command::Policy(command) => block_on(command.run(options)),
             Command::Quota(command) => block_on(command.run(options)),
             Command::Snapshot(command) => block_on(command.run(options)),
             Command::Backup(command) => {

@@ -1,16 +1,20 @@
 //! `stat`, and the details that `ls -l` shows too.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use jiff::Timestamp;
 use serde::Serialize;
-use tidewater_client::{Client, Id, Kind, Listed, Special, Timed};
+use tidewater_client::{Client, Id, Kind, Listed, Policies, Special, Timed};
 use tidewater_protocol::{Contents, Entry};
 
 use crate::options::Options;
 use crate::times::When;
 use crate::{output, paths};
+
+/// How long `stat` waits to hear where a file is kept. It outlasts an election.
+const HOLDERS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Show the attributes of files, directories or symbolic links
 #[derive(clap::Args)]
@@ -22,7 +26,8 @@ pub struct Stat {
     /// Show what was there at that time: RFC 3339, or as in "10m ago"
     #[arg(long, value_name = "TIME")]
     at: Option<When>,
-    /// Print {"path", "kind", "size", "id", "mode", "uid", "gid", "mtime", "ctime"}, or for several paths a list of those
+    /// Print {"path", "kind", "size", "id", "mode", "uid", "gid", "mtime", "ctime"}, or for several paths a list of those.
+    /// A file that you may read also has "regions": those that hold its bytes now
     #[arg(long)]
     json: bool,
     #[arg(required = true, value_name = "PATH")]
@@ -34,7 +39,9 @@ impl Stat {
         let client = options.reader_at(self.at).await?;
         let mut all = Vec::new();
         let found = paths::for_each(&self.paths, async |path| {
-            self.details(&client, path).await.map(|details| all.push(details))
+            let details = self.details(&client, path).await?;
+            all.push(Details { regions: holders(&client, path, &details).await, ..details });
+            anyhow::Ok(())
         });
         match (found.await, self.json, &all[..]) {
             (Ok(()), true, [only]) => output::json(only),
@@ -70,6 +77,19 @@ impl Stat {
     }
 }
 
+/// The regions that hold a regular file. Its other attributes are worth showing even if its home does not say.
+async fn holders(client: &Client, path: &Path, details: &Details) -> Option<Vec<String>> {
+    if details.summary.kind != names(Kind::File).0 {
+        return None;
+    }
+    let client = client.with_timeout(client.timeout().min(HOLDERS_TIMEOUT));
+    let found = client.find_readable(path).await.ok()?;
+    let is_same =
+        matches!(&found.value.entry, Entry::File(it) if it.size() == details.summary.size);
+    let copies = Policies::of(&client).copies(is_same.then_some(&found)?).await.ok()?;
+    Some(copies.held.into_iter().map(|it| client.map().region_name(it).into()).collect())
+}
+
 #[derive(Serialize)]
 pub struct Summary {
     path: String,
@@ -97,6 +117,8 @@ pub struct Details {
     ctime: Timestamp,
     #[serde(skip_serializing_if = "Option::is_none")]
     target: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    regions: Option<Vec<String>>,
 }
 
 impl Details {
@@ -132,15 +154,18 @@ impl Details {
             mtime: Timestamp::from_nanosecond(stat.times.mtime_ns.into())?,
             ctime: Timestamp::from_nanosecond(stat.ctime.0.into())?,
             target: target.map(|target| String::from_utf8_lossy(target).into_owned()),
+            regions: None,
         })
     }
 
     fn paragraph(&self) -> String {
         let Details { id, mode, uid, gid, mtime, ctime, .. } = self;
         let (Summary { path, kind, size }, arrow) = (&self.summary, self.arrow());
+        let regions = self.regions.as_ref().map(|it| format!("\nregions   {}", it.join(",")));
+        let regions = regions.unwrap_or_default();
         format!(
             "path      {path}{arrow}\nkind      {kind}\nsize      {size}\nid        {id}\n\
-             mode      {mode}\nowner     {uid}:{gid}\nmodified  {mtime}\nchanged   {ctime}"
+             mode      {mode}\nowner     {uid}:{gid}\nmodified  {mtime}\nchanged   {ctime}{regions}"
         )
     }
 

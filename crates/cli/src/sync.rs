@@ -1,9 +1,12 @@
 //! `sync`.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, bail};
 
+use crate::exit::{Exit, complain};
 use crate::options::Options;
 use crate::output::count;
 
@@ -14,10 +17,11 @@ use crate::output::count;
 )]
 pub struct Sync {
     /// Also wait until those files' contents are here, for as long as copying makes progress. Files
-    /// that no region has any more are not waited for
+    /// that no region has any more, or that a policy keeps elsewhere, are not waited for
     #[arg(long)]
     contents: bool,
-    /// Instead, wait until the files at or below PATH are whole in a second region
+    /// Instead, wait until the files at or below PATH are whole in a second region, and in all that
+    /// their policy wants. It names the files that a policy keeps in one region, and then fails
     #[arg(requires = "contents", value_name = "PATH")]
     paths: Vec<PathBuf>,
 }
@@ -34,8 +38,23 @@ impl Sync {
                 eprintln!("Not waited for: {files} that no region has. See `tidewater status`.");
             }
         }
-        for path in &self.paths {
-            client.sync_replicated(path).await.with_context(|| path.display().to_string())?;
+        let mut lone = Vec::new();
+        for top in &self.paths {
+            let synced = client.sync_all_but_lone(top).await;
+            for path in synced.with_context(|| top.display().to_string())?.value {
+                lone.push(if path.is_empty() {
+                    top.clone()
+                } else {
+                    top.join(OsStr::from_bytes(&path))
+                });
+            }
+        }
+        // Scripts delete a source once this has succeeded.
+        for path in &lone {
+            complain(&anyhow!("{}: a policy keeps it in one region only", path.display()));
+        }
+        if !lone.is_empty() {
+            bail!(Exit::no(format!("no second region has {}", count(lone.len(), "file"))));
         }
         Ok(())
     }

@@ -131,7 +131,7 @@ impl Client {
     /// Like [`Client::sync`], and also waits until the contents of the files that the primary had
     /// at the call are in this region. It gives up once no bytes of theirs have arrived for the whole timeout.
     ///
-    /// It does not wait for a file that no region has any more: see [`ClusterStatus::lost_files`].
+    /// It leaves out the files that a policy keeps elsewhere. It does not wait for a file that no region has any more: see [`ClusterStatus::lost_files`].
     pub async fn sync_contents(&self) -> Result<Time> {
         let began = Instant::now();
         // On a full link the copying itself holds up the tree.
@@ -144,6 +144,7 @@ impl Client {
                 synced => break synced?,
             }
         };
+        crate::Policies::of(self).until_queued(time).await?;
         let mut goals: Goals = self.map().shards.all().map(|id| (id, None)).collect();
         let mut may_be_back = true;
         loop {
@@ -348,7 +349,7 @@ impl ClusterStatus {
 
     /// The chores of `shard` that `region` has not finished copying, by a majority of its replicas
     /// there. One of those has what the region has caught up with.
-    fn newest_in(&self, shard: ShardId, region: RegionId) -> Option<&ReplicaStatus> {
+    pub(crate) fn newest_in(&self, shard: ShardId, region: RegionId) -> Option<&ReplicaStatus> {
         let set = self.map.replicas(shard.into(), region);
         let heard: Vec<_> = self.replicas_in(shard, region).collect();
         let newest = heard.iter().max_by_key(|replica| replica.time)?;

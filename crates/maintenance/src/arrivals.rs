@@ -47,6 +47,8 @@ pub enum Ending {
     Unread,
     /// It was read, and this region's disks did not all take it. Reading it again is no progress.
     Unstored,
+    /// It was read for a reader, and is not this region's to store.
+    Foreign,
 }
 
 impl Arrivals {
@@ -65,7 +67,7 @@ impl Arrivals {
         let counts = match ending {
             Ending::Arrived => true,
             Ending::Unread => progress.has_moved() && left != Some(0) && !is_full,
-            Ending::Unstored => false,
+            Ending::Unstored | Ending::Foreign => false,
         };
         match ending {
             // Some never come, as when their files are purged.

@@ -4,6 +4,7 @@
 //! disks what they lack, reads the span from the nearest place that has it, and stores what they
 //! lacked. Readers are answered from memory as soon as the span is verified, so they do not depend on
 //! the local disks being alive or having room. A crowd of them is sent on to [lenders](crate::lending).
+//! A span that a policy keeps out of this region is only read.
 //!
 //! The backlog's short spans make their trips [in batches](crate::batch_copy), and come here only if that fails.
 
@@ -328,9 +329,17 @@ impl Maintenance {
         holding: SpanPresence,
         reads: &contents::Progress,
     ) -> Ending {
+        let is_for_reader = trip.borrow().urgent;
         let span = self.read_for(trip, (id, origin), sources, reads).await.map(Arc::new);
         trip.send_modify(|progress| progress.span = Some(span.clone()));
         match span {
+            Ok(_)
+                if is_for_reader
+                    && holding.has_none()
+                    && Box::pin(self.is_foreign(id.file)).await =>
+            {
+                Ending::Foreign
+            }
             Ok(span) => match self.store(&span, holding).await {
                 true => Ending::Arrived,
                 false => Ending::Unstored,

@@ -72,6 +72,7 @@ impl Maintenance {
             if site.disks[place.index] == own {
                 self.drop_excused(&mut lacking).await;
             }
+            outcome = self.drop_foreign(&mut lacking).await.and(outcome);
             let restore = |(span, seen): (SpanId, Sighting)| async move {
                 let restored = self.restore(place, span, seen).await;
                 if matches!(restored, Err(TaskError::Disk(_))) && site.disks[place.index] == own {
@@ -102,6 +103,16 @@ impl Maintenance {
         if let Ok(dead) = self.dead_spans(lacking.iter().map(|&(span, _)| span).collect()).await {
             lacking.retain(|(span, _)| !dead.contains(span));
         }
+    }
+
+    /// Leaves out the spans that only other regions have, and are meant to. If that cannot be told, it leaves out all that they alone have.
+    async fn drop_foreign(&self, lacking: &mut Vec<(SpanId, Sighting)>) -> Result<(), TaskError> {
+        let is_abroad = |seen: &Sighting| seen.held == 0 && seen.twin.is_none();
+        let files = lacking.iter().filter(|it| is_abroad(&it.1)).map(|it| it.0.file).collect();
+        let foreign = self.foreign_among(files).await;
+        let is_wanted = |span: &SpanId| foreign.as_ref().is_ok_and(|it| !it.contains(&span.file));
+        lacking.retain(|(span, seen)| !is_abroad(seen) || is_wanted(span));
+        foreign.map(drop)
     }
 
     /// Restores one block, or finds that nobody can want it, or that it cannot be had.

@@ -48,6 +48,11 @@ impl SpanPresence {
         self.lacking.iter().any(|&(index, _)| index == usize::from(block.index))
     }
 
+    /// Whether no disk is known to hold a block of it.
+    pub fn has_none(&self) -> bool {
+        self.present == 0
+    }
+
     pub fn has_heard_all(&self) -> bool {
         self.unable == 0
     }

@@ -1,12 +1,15 @@
 //! Asking the shards which files were saved, and with which spans.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::losses::ListRecords;
+use tidewater_protocol::policy::FindForeign;
 use tidewater_protocol::upkeep::{AreNamed, Fates};
 use tidewater_protocol::{FileId, Layout, RegionId, ShardId, Time};
+use tokio::time::timeout;
 
 use crate::worker::{Maintenance, TaskError};
 
@@ -15,6 +18,9 @@ const FATES_AT_ONCE: usize = 128;
 
 /// How many such calls are made at once.
 const FATE_CALLS_AT_ONCE: usize = 16;
+
+/// How long a courier waits to hear whether to store a span. It outlasts the search for another replica.
+const FOREIGN_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Maintenance {
     /// Where a span's file was written, if that file's record names the span.
@@ -29,6 +35,21 @@ impl Maintenance {
         let call = ListRecords { shard: file.home(), seen, suspected, from: Some(file) };
         let page = self.client.call_replica(file.home().into(), &call).await?;
         Ok(page.files.first().is_some_and(|&(first, _)| first == file))
+    }
+
+    /// Those of `files` that a policy keeps out of this region.
+    pub async fn foreign_among(&self, files: Vec<FileId>) -> Result<BTreeSet<FileId>, TaskError> {
+        let ask = |(shard, files): (ShardId, Vec<FileId>)| async move {
+            self.client.call_replica(shard.into(), &FindForeign(shard, files)).await
+        };
+        let asks = stream::iter(self.by_home(files)).map(ask).buffer_unordered(FATE_CALLS_AT_ONCE);
+        Ok(asks.try_concat().await?.into_iter().collect())
+    }
+
+    /// Whether that is known of `file`. A span that is stored in doubt is erased with its file.
+    pub async fn is_foreign(&self, file: FileId) -> bool {
+        let answer = timeout(FOREIGN_TIMEOUT, self.foreign_among(vec![file])).await;
+        matches!(answer, Ok(Ok(foreign)) if !foreign.is_empty())
     }
 
     /// The layouts of those of `files` that have a record, as far as this region knows.

@@ -90,7 +90,9 @@ impl Maintenance {
             surely += size(&self.fates(here.into_keys().collect(), true).await?);
             freed_by.insert(replacement, (freed, surely));
             if freed > 0 {
-                let lacking = self.records_if(replacement_records, false).await?;
+                let mut lacking = self.records_if(replacement_records, false).await?;
+                let foreign = self.foreign_among(lacking.keys().copied().collect()).await?;
+                lacking.retain(|id, _| !foreign.contains(id));
                 if size(&lacking) <= freed {
                     worthwhile
                         .push(Replacement { is_sure_to_pay: size(&lacking) <= surely, lacking });

@@ -18,7 +18,7 @@
 //!    `registry` with its `census`, `racks`, `map` and `stored_map`, `dates`, `founding`, `vouch`, `divergence`, and `reconcile`
 //!    with its `pass` and `erased`.
 //! 6. For operators: `status`, `data_disk`, `vitals`, `busiest`, `inspect` and `recount`.
-//! 7. `snapshots` and `quotas`, which have types of their own.
+//! 7. `snapshots`, `quotas` and `policies`, which have types of their own.
 //! 8. `transition` to another primary region, and the `epoch_gate` that keeps epochs apart.
 //! 9. The format `levels`, which let servers of two releases work together.
 
@@ -53,6 +53,7 @@ mod outlook;
 mod pace;
 mod pass;
 mod paths;
+mod policies;
 mod present;
 mod primary;
 mod primary_lease;
@@ -226,6 +227,7 @@ impl MetadataServer {
         }
         tasks.extend(snapshots::start(&node, &mut router, config.limits.cache_bytes / 8));
         tasks.extend(quotas::start(&node, &mut router));
+        tasks.extend(policies::start(&node, &mut router));
         if node.is_primary() {
             seals::routes(&node, &mut router);
             succession::routes(&node, &mut router);

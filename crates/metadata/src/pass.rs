@@ -152,6 +152,7 @@ impl Pass<'_> {
             broken.extend(self.is_broken(tail, at).await.then_some((tail.id, None)));
         }
         self.tell_homes(broken, Step::Keep).await?;
+        crate::policies::widen_after_loss(self.node, page.time, page.widenings).await;
         self.tell_homes(page.owners, Step::Count).await?;
         let purged = self.purged_among(at, &page.old).await?;
         let (mut gone, others): (Vec<_>, _) =

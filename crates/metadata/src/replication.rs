@@ -8,6 +8,7 @@ use futures::future::join_all;
 use tidewater_namespace::shard::{Awaited, Command, HeldVersion};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::losses::ListDoubts;
+use tidewater_protocol::policy::{Copies, Demand, RegionSet};
 use tidewater_protocol::read::GetExtents;
 use tidewater_protocol::upkeep::{AreKept, AreReplicated, FindTails, HeldFile, ListHeld};
 use tidewater_protocol::write::Removed;
@@ -67,12 +68,17 @@ impl Node {
     pub async fn are_replicated(
         self: Arc<Self>,
         _: Context,
-        AreReplicated { shard, files, saved_by, heard_within, believes_absent }: AreReplicated,
+        AreReplicated { shard, files, saved_by, heard_within, believes_absent, demand }: AreReplicated,
     ) -> Result<Vec<bool>, RpcError> {
         self.until_final(shard, files.iter().map(|it| it.home()), saved_by).await?;
 
         let (map, marks) = (self.map(), self.marks());
-        let wanted = map.region_ids().count().min(2);
+        let two = map.region_ids().count().min(2);
+        let least = |copies: &Copies| match demand {
+            Demand::TwoIfWanted => copies.wanted.len().clamp(1, two),
+            Demand::Two | Demand::TwoIncluding(_) => two,
+        };
+        let named = if let Demand::TwoIncluding(it) = demand { it } else { RegionSet::NONE };
         let shows_them = |&&region: &&RegionId| {
             map.region_state(region).takes_part() && marks[usize::from(region.0)] >= saved_by
         };
@@ -81,15 +87,15 @@ impl Node {
             let records = self.read_or_fetch(shard, |it, state, _| {
                 let (files, mut records) = (it.files(), Vec::new());
                 for id in [file].into_iter().chain(files.survivors(state, file)?) {
-                    let record = files.holders(state, id)?.zip(files.layout(state, id)?);
-                    records.extend(record.map(|(holders, layout)| (id, holders, layout)));
+                    let record = files.copies(state, id)?.zip(files.layout(state, id)?);
+                    records.extend(record.map(|(copies, layout)| (id, copies, layout)));
                 }
                 Ok(records)
             });
             copied.push(records.await?);
         }
         // A chore that is done says only that the region had the file once.
-        let doubts = match copied.iter().flatten().any(|it| it.1.len() >= wanted) {
+        let doubts = match copied.iter().flatten().any(|it| it.1.held.len() >= least(&it.1)) {
             true => {
                 let registry = map.replicas(GroupId::Registry, self.region);
                 let lags =
@@ -99,10 +105,12 @@ impl Node {
             }
             false => BTreeMap::new(),
         };
-        let is_replicated = |(file, holders, layout): (FileId, Vec<RegionId>, Layout)| {
+        let is_replicated = |(file, copies, layout): (FileId, Copies, Layout)| {
             let can_read =
                 |it: &&RegionId| doubts.get(it).is_some_and(|it| !it.cover(file, &layout));
-            holders.iter().filter(shows_them).filter(can_read).count() >= wanted
+            let sound = Vec::from_iter(copies.held.iter().filter(shows_them).filter(can_read));
+            sound.len() >= least(&copies)
+                && map.region_ids().all(|it| !named.contains(it) || sound.contains(&&it))
         };
         Ok(copied.into_iter().map(|it| it.into_iter().all(is_replicated)).collect())
     }
@@ -149,6 +157,11 @@ impl Node {
         if homes.len() > AreReplicated::MAX_FILES || homes.any(|home| home != shard) {
             return Err(RpcError::Malformed("too many files, or not of that shard".into()));
         }
+        self.until_final_at(shard, time).await
+    }
+
+    /// Waits until this replica of `shard` has all that was done by `time`.
+    pub async fn until_final_at(&self, shard: ShardId, time: Time) -> Result<(), RpcError> {
         if self.is_primary() {
             self.host.confirm(shard.into()).await?;
         }
@@ -196,14 +209,16 @@ impl Node {
             }
         }
         // A shard that does not answer holds back only the versions that wait for it.
-        let files = join_all(files.into_iter().map(|(home, waits)| async move {
+        let files = join_all(files.into_iter().map(|(home, mut waits)| async move {
             let mut settled = Vec::new();
+            waits.sort_by_key(|it| it.1.demand != Demand::Two);
             // A call is judged by its latest version, which a region that is away may not show.
             let passed = if believes_absent { self.lowest_mark() } else { Time::MAX };
             let (shown, later): (Vec<_>, Vec<_>) =
                 waits.into_iter().partition(|it| it.1.version.until <= passed);
-            for few in [&shown, &later].into_iter().flat_map(|it| it.chunks(REPLACEMENTS_PER_CALL))
-            {
+            let alike = [&shown, &later].map(|it| it.chunk_by(|a, b| a.1.demand == b.1.demand));
+            let calls = alike.into_iter().flatten().flat_map(|it| it.chunks(REPLACEMENTS_PER_CALL));
+            for few in Vec::from_iter(calls) {
                 settled.extend(self.settled_among(home, few.to_vec(), believes_absent).await?);
             }
             Ok::<_, RpcError>(settled)
@@ -235,7 +250,7 @@ impl Node {
         Ok(gone.map(|((_, held), _)| held.version.clone()).collect())
     }
 
-    /// Those of the versions that wait for files of one `home` whose file is in two regions or is purged.
+    /// Those of the versions that wait for files of one `home` whose file is in two regions or is purged. All have one demand.
     async fn settled_among(
         &self,
         home: ShardId,
@@ -250,6 +265,7 @@ impl Node {
             saved_by: replaced,
             heard_within: Duration::MAX,
             believes_absent,
+            demand: waits.first().map_or(Demand::Two, |(_, held)| held.demand),
         };
         let wholes = self.ask_home(home, &call).await?;
         let files = waits.iter().map(|(file, held)| (*file, held.since)).collect();
@@ -282,7 +298,7 @@ impl Node {
                 AreReplicated::calls(tail.records_on(&page).collect(), held.since, Duration::MAX)
             {
                 if self
-                    .ask_home(home, &AreReplicated { believes_absent, ..call })
+                    .ask_home(home, &AreReplicated { believes_absent, demand: held.demand, ..call })
                     .await?
                     .contains(&false)
                 {

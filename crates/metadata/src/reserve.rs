@@ -99,6 +99,7 @@ impl Level {
             | Op::ChangeFileXattr { .. }
             | Op::ChangeDirXattr { .. }
             | Op::SetQuota { .. }
+            | Op::SetPolicy { .. }
             | Op::ListClaim { .. } => self < Level::Exhausted,
             _ => self == Level::Ample,
         }

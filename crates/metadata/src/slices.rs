@@ -47,7 +47,7 @@ async fn get_slice(
 async fn is_replicated(
     node: Arc<Node>,
     context: Context,
-    IsSliceReplicated { key, saved_by, heard_within }: IsSliceReplicated,
+    IsSliceReplicated { key, saved_by, heard_within, demand }: IsSliceReplicated,
 ) -> Result<bool, RpcError> {
     // A version that has been purged has nothing left to lose.
     let record = match layout(&node, &context.role, key).await? {
@@ -60,6 +60,7 @@ async fn is_replicated(
         saved_by,
         heard_within,
         believes_absent: false,
+        demand,
     };
     Ok(node.are_replicated(context, call).await? == [true])
 }

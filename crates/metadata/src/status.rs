@@ -46,13 +46,14 @@ impl Node {
         disk.is_stalled |= statuses.iter().any(|status| status.is_disk_hung);
         let replicas = statuses.into_iter().filter_map(|status| {
             let (mut oldest_intent, mut oldest_copy, mut lost_files) = (None, None, 0);
-            let (mut broken_files, mut is_being_mended) = (0, false);
+            let (mut broken_files, mut is_being_mended, mut policy_work) = (0, false, None);
             let work = self.host.read(status.group, |machine, state, _| match &machine.kind {
                 Kind::Shard(shard) => {
                     oldest_intent = shard.oldest_intent();
                     lost_files = shard.files().lost_files(self.region);
                     broken_files = shard.files().broken();
                     is_being_mended = shard.is_being_mended(state).unwrap_or(true);
+                    policy_work = shard.policies().work(state).ok()?;
                     let uncopied = shard.files().uncopied(state, self.region).ok()?;
                     if !uncopied.is_empty() {
                         oldest_copy =
@@ -84,6 +85,7 @@ impl Node {
                 lost_files,
                 broken_files,
                 is_being_mended,
+                policy_work,
             })
         });
         let replicas = replicas.collect();

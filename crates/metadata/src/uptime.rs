@@ -91,10 +91,12 @@ impl Node {
         let is_due = self.rehearse_and_read(id, |shard, state, _| {
             // What a purge has left ages by the grace alone.
             let grace = usage::has_remains(state)?.then_some(map.care.region_grace);
-            let age = map.retention.min(grace.unwrap_or(Duration::MAX));
+            // Files that expire age by their policy.
+            let other = grace.into_iter().chain(shard.policies().shortest_lifetime()).min();
+            let age = map.retention.min(other.unwrap_or(Duration::MAX));
             let period = LONGEST_PERIOD.min(age / PERIODS_IN_RETENTION);
             Ok(now.since(shard.uptime().logged_at()) >= period
-                && (grace.is_some() || shard.has_history(state)?))
+                && (other.is_some() || shard.has_history(state)?))
         });
         if is_due.await? {
             let counted = self.uptime.0.lock().get_mut(&id).map_or(Duration::ZERO, |count| {

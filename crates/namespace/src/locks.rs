@@ -39,7 +39,9 @@ pub fn needed_by(request: &Mutation, shards: ShardCount) -> Vec<Lock> {
     let names = op.places().map(|place| Lock::Name(place.dir.id, place.name.clone()));
     let other = match op {
         Op::Save { file, onto, .. } => file.needs_home(*onto).then_some(Lock::Record(file.id)),
-        Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } => Some(Lock::Directory(dir.id)),
+        Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } | Op::SetPolicy { dir, .. } => {
+            Some(Lock::Directory(dir.id))
+        }
         Op::Restore { from, .. } => Some(Lock::Removed(from.clone())),
         _ => None,
     };

@@ -197,6 +197,16 @@ methods! {
     155 SettleWrite: Meta,
     156 ListReservations: Meta,
 
+    // Directory policies.
+    162 GetPolicies: Reader,
+    163 ListPolicies: Reader,
+    164 FindCopies: Reader,
+    168 FindForeign: Meta | Storage,
+    169 CopyOut: Admin,
+    172 GetOwnPolicies: Meta,
+    174 SendPolicyLabels: Meta,
+    175 WidenFiles: Meta,
+
     // Snapshots: 230 to 245.
     230 FindSnapshot: Reader,
     231 ListSnapshots: Reader,
@@ -334,6 +344,7 @@ impl Method {
             || matches!(self, ListSnapshots | ReadSnapshot | GetSlice | IsSliceReplicated)
             || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
             || matches!(self, LookForLost | ListQuotas | ListOwners | ListChanges)
+            || matches!(self, GetPolicies | ListPolicies | FindCopies)
             || matches!(self, GetTailAt | Pin | FindMetadata | ListUnfinished)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
     }

@@ -114,6 +114,9 @@ pub struct File {
     /// When its contents were saved, if their id is [born](FileId::born) later. A writer's clock is ahead after an outage.
     #[serde(default, with = "Added::<6800>")]
     pub saved_early: Option<Since<1, crate::Time>>,
+    /// The regions that are to keep it, if it was made under a [policy](crate::policy), or of bytes that were. They only grow.
+    #[serde(default, with = "Added::<4580>")]
+    pub regions: Option<Since<2, crate::policy::RegionSet>>,
     /// How often its permissions have been set.
     pub access_changes: AccessChanges,
     /// Its extended attributes.

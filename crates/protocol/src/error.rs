@@ -58,7 +58,7 @@ pub enum FsError {
     /// Only for clients, which ask the coordinator instead.
     #[error("only the coordinator can decide that")]
     NeedsCoordinator,
-    #[error("the cluster has no second region")]
+    #[error("the cluster has no second region, or a policy keeps the file in only one")]
     OneRegion,
     /// Only for clients, which look for the blocks on the disks that the volume has now. It is also the
     /// answer to a user whose blocks are not found there.

@@ -69,7 +69,7 @@ pub struct Rows {
 #[allow(missing_docs, reason = "the variants describe their fields")]
 #[allow(clippy::large_enum_variant, reason = "most rows are entries")]
 pub enum Row {
-    /// A file's record, and whether its blocks should be in the replica's region by now. If not,
+    /// A file's record, and whether the replica's region is to keep its blocks and should have them by now. If not,
     /// `elsewhere` has the regions that they should be in, unless this one has found them lost there.
     Record {
         file: FileId,

@@ -46,6 +46,7 @@ mod name;
 pub mod node;
 pub mod permissions;
 pub mod planted;
+pub mod policy;
 pub mod quota;
 pub mod rack;
 pub mod read;

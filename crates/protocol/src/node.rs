@@ -273,6 +273,9 @@ pub struct ReplicaStatus {
     /// Whether an operator has vouched for this shard, and the pass that gets back its lost records has yet to end.
     #[serde(default, with = "crate::codec::Added::<7203>")]
     pub is_being_mended: bool,
+    /// What this shard has left to do for policies, unless none has ever reached it.
+    #[serde(default, with = "crate::codec::Added::<4583>")]
+    pub policy_work: Option<crate::policy::PolicyWork>,
 }
 
 /// Enough of a log to tell whether it goes with another. Each entry is named by its term and index.

@@ -90,6 +90,18 @@ pub enum Bug {
     SpreadBeforeIntents,
     /// Room that is reserved is freed before its write has been counted.
     DropReservationsEarly,
+    /// A region for which no copy is queued is taken to hold a file, though its policy leaves that region out.
+    TakeNoChoreForACopy,
+    /// An append from another region does not bring the file's earlier bytes there.
+    LeaveOlderRecordsNarrow,
+    /// The files of a directory whose label gains regions stay where they are.
+    SkipPolicySweep,
+    /// A version that was in two regions is released for a replacement that a policy keeps in one.
+    ReleaseForOneCopy,
+    /// An expiry takes effect although its directory has been moved, or its policy changed, since it was decided.
+    ExpireWithoutPath,
+    /// A file that is old expires as soon as it comes under a policy.
+    ExpireByFileAgeAlone,
 }
 
 #[cfg(feature = "planted")]

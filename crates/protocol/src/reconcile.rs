@@ -226,6 +226,9 @@ pub struct Suspects {
     /// Those that have a [`LongJoin`], each with the id of its tail.
     #[serde(default, with = "Added::<7201>")]
     pub long_joins: Vec<(FileId, FileId)>,
+    /// The files whose records may want fewer regions than their entries do.
+    #[serde(default, with = "Added::<4584>")]
+    pub widenings: Vec<crate::policy::Widening>,
     /// The versions that may have been purged.
     pub old: Vec<OldVersion>,
     /// Whether the shard has logged [`Step::Vouched`] since the last pass ended.

@@ -89,6 +89,8 @@ pub struct IsSliceReplicated {
     pub key: SliceKey,
     pub saved_by: Time,
     pub heard_within: Duration,
+    #[serde(default, with = "crate::codec::Added::<4582>")]
+    pub demand: crate::policy::Demand,
 }
 call!(IsSliceReplicated => bool);
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::Since;
 use crate::lease::{Grant, Leased, Ranges};
 use crate::link::{LinkId, LinkedNames};
+use crate::policy::{Policy, PolicyEffect, RegionSet};
 use crate::quota::QuotaChange;
 use crate::reconcile::LongJoin;
 use crate::successors::{Descent, FileSuccessor};
@@ -161,6 +162,10 @@ pub enum Fact {
     Layouts(crate::codec::Since<1, Vec<(FileId, Layout)>>),
     /// A file that is moved or restored was joined from these extents.
     LongJoin(Since<1, LongJoin>),
+    /// A policy has reached the directory, which has this label now. With that is whether it has a policy of its own.
+    Policy(DirId, Since<2, (Policy, bool)>),
+    /// Of the records that are to be shared, some want the first regions and all want the second, which are not all that there are.
+    SharedRegions(Since<2, (RegionSet, RegionSet)>),
 }
 
 /// A shard's word that it holds an intent. A prepare gets none if its locks are taken, if the reply is full, or if a
@@ -258,4 +263,8 @@ pub enum Effect {
     EraseAbandoned(FileId, crate::RegionId, Since<2, Vec<crate::NumberedSpan>>),
     /// Keeps the [receipt](crate::receipts) of that user's write with the directory.
     KeepReceipt(DirId, Since<2, (u32, crate::write::Receipt)>),
+    /// Like [`Effect::Record`], for a file that only these regions are to keep.
+    PlacedRecord(FileId, Layout, Since<2, RegionSet>),
+    /// Changes a directory's policy or its label, or notes that one of its files wants more regions.
+    Policy(DirId, Since<2, PolicyEffect>),
 }

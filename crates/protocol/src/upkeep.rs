@@ -257,6 +257,9 @@ pub struct AreReplicated {
     /// Whether a region that is away counts as it was when it was last heard.
     #[serde(default, with = "crate::codec::Added::<6804>")]
     pub believes_absent: bool,
+    /// What a policy asks for in place of two regions.
+    #[serde(default, with = "crate::codec::Added::<4581>")]
+    pub demand: crate::policy::Demand,
 }
 call!(AreReplicated => Vec<bool>);
 
@@ -313,6 +316,7 @@ impl AreReplicated {
             saved_by,
             heard_within,
             believes_absent: false,
+            demand: Default::default(),
         };
         batches.map(call).collect()
     }

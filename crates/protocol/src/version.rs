@@ -293,6 +293,11 @@ impl File {
         self.whole_record().into_iter().chain(self.tail.map(|tail| tail.id))
     }
 
+    /// The regions that are to keep it.
+    pub fn wanted_regions(&self) -> crate::policy::RegionSet {
+        self.regions.map_or(crate::policy::RegionSet::ALL, Since::into_inner)
+    }
+
     /// Its contents were saved no more than a second before this time.
     pub fn unsaved_until(&self) -> crate::Time {
         self.saved_early.map_or(self.id.born(), Since::into_inner)

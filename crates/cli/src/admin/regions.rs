@@ -1,12 +1,12 @@
 //! `admin retire-region`.
 //!
-//! The region first stops taking writes. The others then copy what only it has, and are checked for
+//! The region first stops taking writes. The others then copy what only it has, whatever the policies say, and are checked for
 //! every block. Only then does it leave the map. Nothing on its own disks is erased.
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use tidewater_check::{Depth, whole_in_none};
-use tidewater_client::{Client, Error, OVERDUE_COPY};
+use tidewater_client::{Client, Error, OVERDUE_COPY, Policies};
 use tidewater_protocol::registry::ListDisks;
 use tidewater_protocol::{ClusterMap, GroupId, PrimaryEpoch, RegionId, RegionState};
 
@@ -87,8 +87,17 @@ impl RetireRegion {
     async fn hand_over_files(&self, cluster: &Cluster<'_>, region: RegionId) -> Result<()> {
         let others = cluster.other_regions(region).await?;
         // One region with each file is enough, and the check says if there is one.
-        join_all(others.iter().map(Client::sync_contents)).await;
-        match list_lacking(&others, Depth::Contents).await? {
+        let copy_out = async || {
+            _ = Policies::of(&others[0]).copy_out().await;
+            join_all(others.iter().map(Client::sync_contents)).await;
+        };
+        copy_out().await;
+        let lacking = list_lacking(&others, Depth::Contents).await?;
+        if lacking == 0 {
+            // A save that was under way when writes were stopped has no copy queued, if a policy keeps it there.
+            copy_out().await;
+        }
+        match lacking {
             lacking @ 1.. if !self.lose_files => bail!(Exit::no(format!(
                 "no other region has all of {}. Bring it back, or give them up with --lose-files",
                 count(lacking, "file")

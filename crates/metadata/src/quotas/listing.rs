@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewater_namespace::coordinator;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::quota::{ListOwners, ListQuotas, OwnerPage, Quota};
-use tidewater_protocol::{Access, DirId, GroupId, MAX_DEPTH, Name, RpcError, User};
+use tidewater_protocol::{Access, DirId, GroupId, MAX_DEPTH, Name, RpcError, Time, User};
 
 use super::subtrees::Subdirectories;
 use super::sums;
@@ -44,6 +44,29 @@ async fn owners(
     Ok(OwnerPage { next: None, ..page })
 }
 
+/// Waits until this node's replica of the coordinator has all that a client has `seen`.
+async fn until_tree_has(node: &Node, seen: Time) -> Result<(), RpcError> {
+    if node.is_primary() {
+        node.host.confirm(GroupId::Coordinator).await?;
+        return Ok(());
+    }
+    node.read_until(TheCoordinator, TIMEOUT, |_, _, now| Ok((now >= seen).then_some(()))).await
+}
+
+/// The paths of those of `dirs` that `user` could find.
+pub async fn paths_of(
+    node: &Arc<Node>,
+    user: &User,
+    seen: Time,
+    dirs: Vec<DirId>,
+) -> Result<Vec<(DirId, Vec<Name>)>, RpcError> {
+    until_tree_has(node, seen).await?;
+    let lister = Lister { node: node.clone(), names: Mutex::default() };
+    let places = lister.places(dirs.clone()).await?;
+    let names = lister.names(&places).await?;
+    Ok(dirs.into_iter().filter_map(|dir| Some((dir, path(dir, user, &places, &names)?))).collect())
+}
+
 impl Lister {
     async fn quotas(
         self: Arc<Self>,
@@ -52,12 +75,7 @@ impl Lister {
     ) -> Result<Vec<Quota>, RpcError> {
         authorize(&context, &user)?;
         let node = &self.node;
-        if node.is_primary() {
-            node.host.confirm(GroupId::Coordinator).await?;
-        } else {
-            let has_seen = |now| Ok((now >= seen).then_some(()));
-            node.read_until(TheCoordinator, TIMEOUT, |_, _, now| has_seen(now)).await?;
-        }
+        until_tree_has(node, seen).await?;
         let earlier = sums::of_quotas(node, seen).await?;
         let sums = sums::of_quotas(node, seen).await?;
         let places = self.places(sums.quotas.keys().copied().collect()).await?;

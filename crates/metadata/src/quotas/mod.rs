@@ -31,7 +31,10 @@ use std::sync::Arc;
 pub use admission::{Admission, QuotaNews, admit};
 pub use arrivals::Arrival;
 pub use authority::authorize_limits;
+pub use labelling::led;
+pub use listing::paths_of;
 pub use readers::MAX_LAG;
+pub use subtrees::Subdirectories;
 use tidewater_net::{Router, Task};
 use tidewater_protocol::{Call, GroupId, RpcError, ShardId};
 
@@ -81,7 +84,7 @@ async fn catch_up(node: &Node, shard: ShardId) -> Result<(), RpcError> {
 }
 
 /// Waits until the intents that `shard` has now are settled.
-async fn outwait_intents(node: &Node, shard: ShardId) -> Result<(), RpcError> {
+pub async fn outwait_intents(node: &Node, shard: ShardId) -> Result<(), RpcError> {
     let mut began = None;
     node.read_until(shard, TIMEOUT, |it, _, now| {
         let began = *began.get_or_insert(now);

@@ -129,6 +129,7 @@ async fn trace_name(
                     replacement_ended: later_ended.filter(|_| !is_later_shared),
                     is_replacement_shared: is_later_shared,
                     is_needed: stage.until > purgeable,
+                    is_last_traced: later.is_none(),
                 };
                 if ends.remove(&stage.until) {
                     traced.insert((stage.until, stage.file), (present, finding));

@@ -35,6 +35,8 @@ pub struct Finding {
     pub is_replacement_shared: bool,
     /// Whether it must stay for now: for such a replacement, a snapshot that is being built, a restore or a pass.
     pub is_needed: bool,
+    /// Whether the history leads to no later version.
+    pub is_last_traced: bool,
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
@@ -66,6 +68,11 @@ pub async fn vet(
             true => (it.uid, Finding::default()),
             false => traced.get(&(it.version.until, it.file)).map(|(now, it)| (now.owner, *it))?,
         };
+        // A version can be held for longer than its replacement's moves are remembered. That may be listed anywhere by now.
+        let finding = match it.replaced_by.filter(|_| finding.is_last_traced) {
+            waits_for @ Some(_) => Finding { waits_for, is_replacement_shared: true, ..finding },
+            None => finding,
+        };
         let is_spared = left.contains(&it.version.dir)
             || owner.is_some_and(|owner| owner != uid)
             || it.records.iter().any(|id| held.contains(id));
@@ -76,7 +83,13 @@ pub async fn vet(
         let finding = finding.as_ref()?;
         let waits_for = Some(Awaited::Replacement(finding.waits_for?));
         let since = finding.replacement_ended.map_or(since, |ended| ended.min(since));
-        Some(HeldVersion { version: it.version.clone(), since, owns: None, waits_for })
+        Some(HeldVersion {
+            version: it.version.clone(),
+            since,
+            owns: None,
+            waits_for,
+            demand: it.demand,
+        })
     });
     let waiting = waiting.collect();
     let copied = node.releasable(waiting, true).await;

@@ -4,6 +4,7 @@
 
 use tidewater_protocol::ShardCount;
 use tidewater_protocol::lease::Leased;
+use tidewater_protocol::policy::PolicyEffect;
 use tidewater_protocol::txn::{Effect, Lock};
 use tidewater_protocol::write::Op;
 
@@ -55,9 +56,16 @@ pub fn is_locked(
                 || holds(Lock::Name(version.dir, version.name.clone()))
         }
         Effect::HandOnDir(dir, ..) => holds(Lock::NewDirectory(*dir)),
-        Effect::Record(file, _) | Effect::EraseAbandoned(file, ..) | Effect::Join(file, ..) => {
-            holds(Lock::Record(*file))
-        }
+        Effect::Policy(dir, effect) => match **effect {
+            PolicyEffect::Change(_) => holds(Lock::Directory(*dir)),
+            PolicyEffect::Inherit(_) => *dir == txn.new_dir || holds(Lock::PathsThrough(*dir)),
+            // It goes with the entry that another effect writes.
+            PolicyEffect::Widen(_) => true,
+        },
+        Effect::Record(file, _)
+        | Effect::PlacedRecord(file, ..)
+        | Effect::EraseAbandoned(file, ..)
+        | Effect::Join(file, ..) => holds(Lock::Record(*file)),
         // The driver's outbox holds the lock of a new list.
         Effect::Links(id, _) => holds(Lock::Links(*id)) || is_link,
         // A read of a receipt waits for the lock of the effect that it is for.

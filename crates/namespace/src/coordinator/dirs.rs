@@ -360,6 +360,8 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::HandOn(..)
             | Effect::HandOnDir(..)
             | Effect::EraseAbandoned(..)
+            | Effect::Policy(..)
+            | Effect::PlacedRecord(..)
             | Effect::Record(..) => {}
         }
     }

@@ -151,6 +151,7 @@ fn locks_for(state: &dyn State, shards: ShardCount, txn: &mut Txn) -> Result<Vec
                 locks.push(Lock::PathsThrough(dir.id));
             }
         }
+        Op::SetPolicy { dir, .. } if user.is_root() => locks.push(Lock::PathsThrough(dir.id)),
         // Not in `needed_by`, by which replicas of every release must apply a shard's log alike.
         Op::SetQuota { dir, .. } => locks.push(Lock::Directory(dir.id)),
         _ => {}

@@ -115,6 +115,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::SetParent(dir, _)
         | Effect::Label(dir, _)
         | Effect::SetQuota(dir, _)
+        | Effect::Policy(dir, _)
         | Effect::Interrupt(dir, _)
         | Effect::KeepReceipt(dir, _)
         | Effect::HandOnDir(dir, ..)
@@ -124,6 +125,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::PassDiscount(removed, _)
         | Effect::HandOn(removed, _) => Some(shards.of(removed.dir)),
         Effect::Record(file, _)
+        | Effect::PlacedRecord(file, ..)
         | Effect::EraseAbandoned(file, ..)
         | Effect::BeginTail(file, ..)
         | Effect::Join(file, ..) => Some(file.home()),

@@ -7,6 +7,7 @@ pub mod conditions;
 mod join;
 mod leases;
 pub mod links;
+mod policies;
 pub mod quotas;
 mod restore;
 mod save;
@@ -71,6 +72,7 @@ impl OpContext<'_> {
         let mut effects = self.ruling()?;
         self.check_conditions(Stage::Last)?;
         effects.extend(self.take_over(&effects));
+        self.place(&mut effects);
         if !effects.is_empty() {
             self.require_grant()?;
             effects.extend(self.receipt());
@@ -153,6 +155,7 @@ impl OpContext<'_> {
             Op::Renew(lease) => self.renew(lease),
             Op::Release(lease) => self.release(lease),
             Op::SetQuota { dir, change } => self.set_quota(dir.id, change),
+            Op::SetPolicy { dir, change } => self.set_policy(dir.id, **change),
             Op::CheckPath { .. } => Ok(Vec::new()),
         }
     }
@@ -178,7 +181,8 @@ impl OpContext<'_> {
         let xattrs =
             self.extras().and_then(|it| Since::new(self.level, it.dir_xattrs.clone()).ok());
         let xattrs = xattrs.map(|it| Effect::FirstXattrs(dir, it));
-        Ok(made.into_iter().chain(xattrs).chain(self.label(dir, at)).collect())
+        let labels = self.label(dir, at).into_iter().chain(self.inherit_policy(dir, at));
+        Ok(made.into_iter().chain(xattrs).chain(labels).collect())
     }
 
     fn remove_dir(&self, at: &Place, emptied_after: Option<Time>) -> OpPlan {
@@ -250,7 +254,7 @@ impl OpContext<'_> {
         let set_parent = (from.dir.id != to.dir.id).then_some(Effect::SetParent(dir, to.dir.id));
         let remove = replaced.map(|replaced| Effect::RemoveDir(replaced, None));
         let effects = [remove, set_parent, Some(Effect::BreakPaths(dir)), self.label(dir, to)];
-        Ok(effects.into_iter().flatten().collect())
+        Ok(effects.into_iter().flatten().chain(self.inherit_policy(dir, to)).collect())
     }
 
     fn change_file(&self, at: &Place, change: &Change) -> OpPlan {
@@ -341,7 +345,8 @@ impl OpContext<'_> {
     fn may_remove_dir(&self, at: &Place, entry: &Entry) -> Result<DirId, FsError> {
         match entry {
             Entry::Directory(dir) => {
-                self.may_remove(at, self.access(*dir)?).and(self.may_end_quota(*dir)).map(|()| *dir)
+                self.may_remove(at, self.access(*dir)?)?;
+                self.may_end_quota(*dir).and(self.may_end_policy(*dir)).map(|()| *dir)
             }
             Entry::File(file) => self.may_remove(at, file.access).and(Err(FsError::NotDirectory)),
         }

@@ -253,6 +253,7 @@ impl OpContext<'_> {
             moved_size: 0,
             cut_short: None,
             saved_early: self.saved_early(new),
+            regions: self.first_regions(at),
             is_overwrite: false,
             access_changes: AccessChanges::default(),
             xattrs: Xattrs::default(),

@@ -2,6 +2,7 @@
 
 use tidewater_protocol::block::MAX_SPAN_BYTES;
 use tidewater_protocol::lease::MAX_RANGES;
+use tidewater_protocol::policy::{Expiry, PolicyChange, RegionSet};
 use tidewater_protocol::write::{Condition, Detour, Mutate, NewContents, NewFile, Onto, Op};
 use tidewater_protocol::{
     ClusterMap, FsError, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, Xattrs,
@@ -59,6 +60,10 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
             require(is_bytes || onto.is_new_file())?;
             validate_file(file, map)
         }
+        Op::SetPolicy { change, .. } if let PolicyChange::Set(policy) = **change => require(
+            (policy.regions.is_none() || map.regions.len() <= RegionSet::MAX_REGIONS)
+                && policy.lifetime().is_none_or(|it| it >= Expiry::SHORTEST),
+        ),
         Op::Lock(request) => require(request.ranges.as_slice().len() <= MAX_RANGES),
         Op::Claim { file, .. } => {
             require(file.contents == NewContents::EMPTY && file.link_of.is_none())

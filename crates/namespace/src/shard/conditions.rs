@@ -3,10 +3,15 @@
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::write::DirCondition;
 
+use super::policies::Policies;
 use super::{dirs, history, usage};
 
 /// It is false too if the history no longer tells.
-pub fn holds(state: &dyn State, condition: &DirCondition) -> Result<bool, KvError> {
+pub fn holds(
+    state: &dyn State,
+    policies: &Policies,
+    condition: &DirCondition,
+) -> Result<bool, KvError> {
     Ok(match condition {
         DirCondition::Vacant(dir, name, since) => {
             // A change of any name moves the directory's time, so most saves are spared a search of the history.
@@ -23,6 +28,9 @@ pub fn holds(state: &dyn State, condition: &DirCondition) -> Result<bool, KvErro
         DirCondition::Untouched(dir, since) => {
             dirs::get(state, *dir)?.is_some_and(|it| it.version.time <= *since)
         }
-        DirCondition::NoQuota(dir) => !usage::account(state, *dir)?.quotas.contains(dir),
+        DirCondition::NoQuota(dir) => {
+            !usage::account(state, *dir)?.quotas.contains(dir)
+                && policies.of(state, *dir)?.is_none_or(|it| it.own == Default::default())
+        }
     })
 }

@@ -5,6 +5,7 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::{Added, Since};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::permissions::changed_times;
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::Change;
 use tidewater_protocol::{
@@ -214,6 +215,15 @@ fn swap(
         (Some(_), Some(Entry::File(new)), Ending::Removed) => Some(new.id),
         _ => None,
     };
+    // The rules have given the new entry all that the directory wants.
+    let wants_one_region = match (old.as_ref().map(|it| &it.entry), &entry, replaced_by) {
+        (Some(Entry::File(old)), Some(Entry::File(new)), Some(_)) => {
+            let old_is_single =
+                old.wanted_regions().count() < 2 || planted::is(Bug::ReleaseForOneCopy);
+            new.regions.filter(|it| old_is_single && it.count() < 2).map(|it| it.map(drop))
+        }
+        _ => None,
+    };
     // The end of a stream comes after its close, when `tar` may be reading the file, and would report a change.
     let ends_stream = |old: &&Found| match (&old.entry, &entry) {
         (Entry::File(old), Some(Entry::File(new))) => {
@@ -229,7 +239,15 @@ fn swap(
         None => ENTRIES.delete(state, &key),
     }
     let Some(old) = old else { return usage::count(state, dir, &[listed]).map(|()| None) };
-    let past = Past { found: old, ending, replaced_by, bulk: None, shared_bytes, successors: None };
+    let past = Past {
+        found: old,
+        ending,
+        replaced_by,
+        bulk: None,
+        shared_bytes,
+        successors: None,
+        wants_one_region,
+    };
     let ended = history::add_entry(state, dir, time, key.1, &past)?;
     usage::count(state, dir, &[listed, ended])?;
     Ok(Some(past.found.entry))

@@ -4,7 +4,8 @@
 //! that it replaced is the only one left. So pruning does not let go of a version that was
 //! replaced. The version is *held*: it can still be restored, and nothing else waits for it. The
 //! shard's leader asks the replacement's home, which may be another shard, and logs a *release* once
-//! the replacement is in two regions or has itself been purged.
+//! the replacement is in two regions or has itself been purged. One region is enough only if a policy
+//! keeps each of the two versions in one.
 //!
 //! The replacement is known by its id, and its home knows what has been appended to it, so it may be
 //! moved. If it is replaced in its turn, it is held in its turn, and so a chain of versions waits for
@@ -16,6 +17,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::policy::Demand;
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{DirId, Entry, FileId, Name, Time};
@@ -51,6 +53,8 @@ pub struct HeldVersion {
     pub owns: Option<FileId>,
     /// There is nothing to wait for once it has been restored.
     pub waits_for: Option<Awaited>,
+    /// Where a replacement must be.
+    pub demand: Demand,
 }
 
 impl HeldVersion {
@@ -103,7 +107,13 @@ impl Shard {
                 Entry::File(file) if past.ending == Ending::Removed => Some(file.id),
                 _ => None,
             };
-            Ok(HeldVersion { version, since, owns, waits_for: past.awaits() })
+            Ok(HeldVersion {
+                version,
+                since,
+                owns,
+                waits_for: past.awaits(),
+                demand: past.demand(),
+            })
         };
         HELD.scan(state, &(), &from.map(key)).take(HeldVersion::BATCH).map(describe).collect()
     }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::inspect::Row;
+use tidewater_protocol::policy::Demand;
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::{Emptied, Found, Listed};
 use tidewater_protocol::successors::FileSuccessor;
@@ -73,9 +74,17 @@ pub struct Past {
     /// Where its file went on, unless that was by a move, or by a restore of this very version under its name.
     #[serde(default, with = "tidewater_protocol::codec::Added::<5503>")]
     pub successors: Option<Since<1, Vec<FileSuccessor>>>,
+    /// Set if it was replaced, and neither it nor its replacement wanted a second region then.
+    #[serde(default, with = "tidewater_protocol::codec::Added::<4586>")]
+    pub wants_one_region: Option<Since<2, ()>>,
 }
 
 impl Past {
+    /// Where its replacement must be before it is let go.
+    pub fn demand(&self) -> Demand {
+        if self.wants_one_region.is_some() { Demand::TwoIfWanted } else { Demand::Two }
+    }
+
     /// What it is held for when its retention ends.
     pub fn awaits(&self) -> Option<Awaited> {
         match self.found.entry {

@@ -8,7 +8,7 @@
 //! `position` says where a directory was, and `uptime` how old the history is. `reconcile` gets
 //! back the records that were lost in a restore, and finds the files that it left with two names.
 //! `sharing` keeps the appends by those names apart. `unfinished` has the bytes that could not be saved.
-//! `usage` adds all that up, for quotas. `rehearsal` finds out what a command will read.
+//! `usage` adds all that up, for quotas. `policies` has the labels that say where files are kept, and for how long. `rehearsal` finds out what a command will read.
 
 mod backup;
 mod breaks;
@@ -27,6 +27,7 @@ mod links;
 mod listing;
 mod locating;
 mod long_joins;
+pub mod policies;
 mod position;
 mod queries;
 mod read;
@@ -63,7 +64,7 @@ use crate::outcomes::ReplyCache;
 use crate::table::{Cell, Table};
 use crate::{Inspection, locks};
 use breaks::PathInvalidations;
-pub use files::Files;
+pub use files::{Files, Narrow, TailCursor};
 pub use held::{Awaited, HeldVersion};
 use intents::Intents;
 use leases::Leases;
@@ -133,6 +134,8 @@ pub enum Command {
     },
     /// Drops a batch of the fences of files that were born before this time. A floor then refuses their ids, and all lower.
     DropFences(Since<2, Time>),
+    /// Work on policies.
+    Policy(Since<2, policies::PolicyStep>),
 }
 
 impl Command {
@@ -179,6 +182,7 @@ pub struct Shard {
     files: Files,
     parts: Parts,
     leases: Leases,
+    policies: policies::Policies,
     outcomes: ReplyCache,
     uptime: Uptime,
     last_loss: LastLoss,
@@ -197,6 +201,7 @@ impl Shard {
             files: Files::load(id, map.regions.len(), state)?,
             parts: Parts::load(state)?,
             leases: Leases::load(state)?,
+            policies: policies::Policies::load(state)?,
             outcomes: ReplyCache::load(state)?,
             uptime: Uptime::load(state)?,
             last_loss: LastLoss::load(state)?,
@@ -251,6 +256,7 @@ impl Shard {
             }
             Command::AddUptime { counted, shown } => {
                 self.uptime.add(state, Moment { time: *now, shown }, counted, self.history_begins);
+                self.policies.add_uptime(state, Moment { time: *now, shown }, counted);
                 Output::Done
             }
             Command::DropUnfinished => {
@@ -262,6 +268,9 @@ impl Shard {
                 Output::IsHeeded(self.parts.take_step(state, &self.files, *now, (id, step))?)
             }
             Command::Usage(step) => Output::IsHeeded(self.take_usage_step(state, *now, step)?),
+            Command::Policy(step) => {
+                Output::IsHeeded(self.take_policy_step(state, *now, step.into_inner())?)
+            }
             Command::TermJumpReported(term) => {
                 self.reported_term_jump = term;
                 REPORTED_TERM_JUMP.put(state, &(), &term);

@@ -20,6 +20,7 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::policy::Widening;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::reconcile::{
     Bookmark, FindPurged, ListSuspects, OldVersion, Owner, Progress, Step, Suspects,
@@ -200,6 +201,7 @@ impl Shard {
             tails: suspects().filter_map(File::listed_tail).collect(),
             joins: suspects().filter_map(File::listed_join).collect(),
             long_joins: suspects().filter_map(|it| Some((it.id, it.long_join()?))).collect(),
+            widenings: page.rows.iter().filter_map(|row| widening(row, call)).collect(),
             old,
             was_vouched_for: WAS_VOUCHED_FOR.load(state)?,
             owners,
@@ -223,6 +225,12 @@ fn suspect<'a>(row: &'a Row, call: &ListSuspects) -> Option<&'a File> {
         return None;
     };
     (*call.homes.get(&file.id.home())?..=call.at).contains(since).then_some(file)
+}
+
+/// A sweep changes no entry's time, so a home may have lost the widening of a version of any age.
+fn widening(row: &Row, call: &ListSuspects) -> Option<Widening> {
+    let Row::Entry { found: Found { entry: Entry::File(file), .. }, .. } = row else { return None };
+    Widening::of(file).filter(|_| call.homes.contains_key(&file.id.home()))
 }
 
 fn old_version(row: &Row, lost_after: Time) -> Option<OldVersion> {

@@ -4,11 +4,13 @@
 //! a command reads no other row whenever its rehearsal says so.
 
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::policy::PolicyEffect;
 use tidewater_protocol::txn::{Effect, Lock, Settle, Steps};
 use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::write::{Mutation, NewFile, Onto, Op};
 use tidewater_protocol::{DirId, Entry, Name, Time};
 
+use super::policies::PolicyStep;
 use super::{Audience, Command, Shard, dirs, history, usage};
 use crate::{level, tally};
 
@@ -51,7 +53,24 @@ impl Shard {
             Command::DropFences(born_before) => {
                 self.files.rehearse_dropping_fences(state, **born_before).map(|()| false)
             }
+            Command::Policy(step) => self.rehearse_policy_step(state, step).map(|()| false),
             _ => Ok(false),
+        }
+    }
+
+    fn rehearse_policy_step(&self, state: &dyn State, step: &PolicyStep) -> Result<(), KvError> {
+        match step {
+            PolicyStep::Label(labels) => {
+                labels.iter().try_for_each(|it| self.policies.of(state, it.dir).map(drop))
+            }
+            PolicyStep::Sweep(pages) => {
+                let mut names = pages.iter().flat_map(|page| page.names());
+                names.try_for_each(|(dir, name)| dirs::rehearse_entry(state, dir, name))
+            }
+            PolicyStep::Widen(records) => {
+                records.iter().try_for_each(|it| self.files.layout(state, it.0).map(drop))
+            }
+            PolicyStep::Spread(_) | PolicyStep::Relayed(_) => Ok(()),
         }
     }
 
@@ -72,6 +91,7 @@ impl Shard {
         }
         for at in request.op.places() {
             dirs::rehearse(state, at.dir.id)?;
+            self.policies.fact(state, at.dir.id)?;
             is_all &= rehearse_name(state, at.dir.id, &at.name, true)?;
         }
         Ok(is_all)
@@ -105,8 +125,12 @@ impl Shard {
                     dirs::rehearse(state, *dir)?;
                     dirs::rehearse_entry(state, *dir, name)?;
                     usage::account(state, *dir)?;
+                    self.policies.fact(state, *dir)?;
                 }
-                Lock::Directory(dir) => _ = (dirs::get(state, *dir)?, usage::account(state, *dir)?),
+                Lock::Directory(dir) => {
+                    _ = (dirs::get(state, *dir)?, usage::account(state, *dir)?);
+                    self.policies.fact(state, *dir)?;
+                }
                 Lock::Record(file) => _ = self.files.is_spent(state, *file)?,
                 Lock::NewDirectory(_) | Lock::PathsThrough(_) | Lock::Lease(_) => {}
                 _ => is_all = false,
@@ -124,7 +148,11 @@ impl Shard {
         let (dir, name, may_end) = match effect {
             Effect::MoveFile(dir, name, ..) | Effect::MoveOut(dir, name) => (*dir, name, false),
             Effect::Remove(dir, name, _) | Effect::Put(dir, name, _) => (*dir, name, true),
-            Effect::Record(file, _) => return self.files.is_spent(state, *file).map(|_| true),
+            Effect::Record(file, _) | Effect::PlacedRecord(file, ..) => {
+                return self.files.is_spent(state, *file).map(|_| true);
+            }
+            Effect::Policy(_, it) if matches!(**it, PolicyEffect::Widen(_)) => return Ok(true),
+            Effect::Policy(dir, _) => return self.policies.of(state, *dir).map(|_| false),
             Effect::MakeDir(..) => return usage::is_counted(state).map(|_| true),
             Effect::BreakPaths(_) => return Ok(true),
             Effect::SetParent(dir, _) => return dirs::rehearse(state, *dir).map(|()| true),

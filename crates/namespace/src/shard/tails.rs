@@ -22,6 +22,7 @@ use tidewater_protocol::inspect::Row;
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Branch, Extent, FileId, FsError, Tail, Time, Timed, codec};
 
+use super::TailCursor;
 use crate::Inspection;
 use crate::table::{PRUNE_BATCH, Table};
 
@@ -120,6 +121,24 @@ pub fn file_of(state: &dyn State, tail: FileId) -> Result<Option<FileId>, KvErro
 pub fn first_records(state: &dyn State, tail: FileId) -> Result<Vec<FileId>, KvError> {
     let rows = EXTENTS.scan(state, &tail, &()).take(NewContents::MAX_EXTENTS);
     rows.filter_map(|row| row.map(|(_, it)| Some(it.extent.record()?.0)).transpose()).collect()
+}
+
+/// The records among so many `rows` of `tail`, on whichever branch, and the branch and the end of the next row.
+pub fn records_from(
+    state: &dyn State,
+    tail: FileId,
+    from: TailCursor,
+    rows: usize,
+) -> Result<(Vec<FileId>, Option<TailCursor>), KvError> {
+    let mut records = Vec::new();
+    for (count, row) in EXTENTS.scan(state, &tail, &from).enumerate() {
+        let ((_, branch, end), row) = row?;
+        if count == rows {
+            return Ok((records, Some((branch, end))));
+        }
+        records.extend(row.extent.record().map(|(id, _)| id));
+    }
+    Ok((records, None))
 }
 
 /// The extents that `tail` was joined from.

@@ -76,7 +76,7 @@ impl Uptime {
     }
 
     /// To forget a reading only makes the time that [`Uptime::ago`] gives earlier, which is safe.
-    fn push(&mut self, now: Moment, counted: Duration, history_begins: Time) {
+    pub(super) fn push(&mut self, now: Moment, counted: Duration, history_begins: Time) {
         let last = self.last();
         let at = Moment { shown: now.shown.max(last.at.shown), ..now };
         let pruned = self.0.partition_point(|it| it.at.time < history_begins);

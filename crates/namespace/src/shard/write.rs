@@ -230,8 +230,10 @@ impl Shard {
                     (!history::is_last_removed(state, removed, *time)?)
                         .then_some(Fact::FsError(FsError::StalePath))
                 }
-                Lock::Ask(Question::Holds(condition)) => (!conditions::holds(state, condition)?)
-                    .then_some(Fact::FsError(FsError::Outdated)),
+                Lock::Ask(Question::Holds(condition)) => {
+                    (!conditions::holds(state, &self.policies, condition)?)
+                        .then_some(Fact::FsError(FsError::Outdated))
+                }
                 Lock::Ask(Question::HasRoomForLease(_, uid)) => {
                     (!self.leases.has_room_for(*uid)).then_some(Fact::FsError(FsError::NoSpace))
                 }
@@ -267,6 +269,10 @@ impl Shard {
                 *lock
             {
                 facts.extend(usage::account(state, dir)?.into_fact(dir));
+                facts.extend(self.policies.fact(state, dir)?);
+            }
+            if let Lock::Shared(_, records) = lock {
+                facts.extend(self.files.shared_regions(state, records)?);
             }
         }
         Ok(facts)
@@ -339,7 +345,13 @@ impl Shard {
             Effect::HandOnDir(dir, successor, descent) => {
                 successors::add_for_dir(state, time, dir, successor, descent.map(|it| *it))
             }
-            Effect::Record(file, layout) => self.files.record(state, time, file, layout),
+            Effect::Record(file, layout) => self.files.record(state, time, file, layout, None),
+            Effect::PlacedRecord(file, layout, regions) => {
+                self.files.record(state, time, file, layout, Some(regions))
+            }
+            Effect::Policy(dir, effect) => {
+                self.carry_out_policy(state, time, dir, effect.into_inner())
+            }
             Effect::EraseAbandoned(file, origin, spans) => {
                 self.files.erase_abandoned(state, time, (file, origin), spans);
                 Ok(())
@@ -359,6 +371,7 @@ impl Shard {
                     history::note_emptied(state, dir, after)?;
                 }
                 dirs::remove(state, time, dir)?;
+                self.policies.forget(state, dir)?;
                 usage::close_account(state, dir)
             }
             Effect::KeepUnfinished(dir, name, file) => {

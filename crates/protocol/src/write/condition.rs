@@ -104,7 +104,7 @@ pub enum DirCondition {
     Vacant(DirId, Name, Time),
     /// Nobody has set any of the directory's attributes since that time.
     Untouched(DirId, Time),
-    /// The directory has no quota of its own.
+    /// The directory has no quota and no policy of its own.
     NoQuota(DirId),
 }
 

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Change, Condition, NewFile, Removed};
+use crate::codec::Since;
 use crate::lease::{Lease, Leased, LockRequest};
+use crate::policy::PolicyChange;
 use crate::quota::QuotaChange;
 use crate::snapshot::{CATALOG, SnapshotOp};
 use crate::{
@@ -63,6 +65,8 @@ pub enum Op {
     Snapshot(SnapshotOp),
     /// Sets or removes a directory's quota.
     SetQuota { dir: Resolved, change: QuotaChange },
+    /// Sets or removes a directory's policy.
+    SetPolicy { dir: Resolved, change: Since<2, PolicyChange> },
 }
 
 /// How a stream has ended.
@@ -152,6 +156,8 @@ impl Op {
             Op::MakeDir { .. } | Op::RemoveDir { .. } | Op::Move { maybe_directory: true, .. } => {
                 return GroupId::Coordinator;
             }
+            // Every shard below the directory must hear of it.
+            Op::SetPolicy { .. } => return GroupId::Coordinator,
             // The coordinator checks permissions along paths, so it must see them change.
             Op::ChangeDir { change, .. } if change.touches_access() => return GroupId::Coordinator,
             Op::Save { file, onto, .. } => file.needs_home(*onto).then(|| file.id.home()),
@@ -207,6 +213,7 @@ impl Op {
             | Op::Renew(_)
             | Op::Release(_)
             | Op::SetQuota { .. }
+            | Op::SetPolicy { .. }
             | Op::Snapshot(_)
             | Op::CheckPath { .. } => [None, None],
         };
@@ -219,6 +226,7 @@ impl Op {
             Op::ChangeDir { dir, .. }
             | Op::ChangeDirXattr { dir, .. }
             | Op::CheckPath { dir }
+            | Op::SetPolicy { dir, .. }
             | Op::SetQuota { dir, .. } => Some(dir),
             _ => None,
         };
@@ -257,6 +265,7 @@ impl Op {
             Op::ChangeDir { dir, .. }
             | Op::ChangeDirXattr { dir, .. }
             | Op::CheckPath { dir }
+            | Op::SetPolicy { dir, .. }
             | Op::SetQuota { dir, .. } => [Some(dir), None],
             Op::Lock(_) | Op::Renew(_) | Op::Release(_) | Op::Snapshot(_) => [None, None],
         };

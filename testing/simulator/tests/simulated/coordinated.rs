@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use tidewater_client::Client;
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::lease::{Lease, Leased, LockRequest};
+use tidewater_protocol::policy::PolicyChange;
 use tidewater_protocol::quota::QuotaChange;
 use tidewater_protocol::snapshot::SnapshotOp;
 use tidewater_protocol::write::{
@@ -79,6 +81,7 @@ impl Sender<'_> {
         for change in [QuotaChange::Set { bytes: None, files: Some(9) }, QuotaChange::Remove] {
             self.send(Op::SetQuota { dir: dir(), change }).await;
         }
+        self.send(Op::SetPolicy { dir: dir(), change: Since::in_base(PolicyChange::Remove) }).await;
         // The catalog decides alone, and no client gives this a detour.
         self.detours.clear();
         let deletion = Op::Snapshot(SnapshotOp::Delete { name: name("s") });

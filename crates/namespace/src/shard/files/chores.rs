@@ -1,7 +1,7 @@
 //! Each region's queue of copies and erasures, and what keeps it bounded while the region is away.
 //!
 //! There is at most one copy for each record, since a purge drops it. So copies are never given up:
-//! they are also the only note of which regions lack a file. Erasures could pile up without limit,
+//! they are also the only note of which of its wanted regions lack a file. Erasures could pile up without limit,
 //! so the old ones *expire*, and the region is told to sweep its disks instead. A region that is
 //! retired gets no more chores, and all that it has expire.
 
@@ -12,11 +12,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Since;
+use tidewater_protocol::policy::RegionSet;
 use tidewater_protocol::upkeep::{ChoreKind, Finished, ReplicationTask};
 use tidewater_protocol::{FileId, Layout, NumberedSpan, RegionId, Time};
 
 use super::recent_chores::RecentChores;
-use super::{COUNTS, Files, SPANS_PER_COMMAND};
+use super::{COUNTS, Files, Record, SPANS_PER_COMMAND};
 use crate::table::Table;
 
 /// The most chores that one read steps over, or one command expires. A guess, lower than other
@@ -220,20 +221,33 @@ impl Files {
         self.chores(state, region, stored.expired_below.max(first_unexpired.load(Relaxed)))
     }
 
-    /// Queues a chore for each region that has to do it, and returns the number that they share.
-    pub(super) fn add_chores(
+    /// Queues a copy for each of `regions` but the file's origin, and returns the number that they share.
+    pub(super) fn add_copies(
         &mut self,
         state: &mut dyn State,
         since: Time,
         file: FileId,
-        kind: ChoreKind,
         layout: &Layout,
+        regions: RegionSet,
     ) -> u64 {
-        let number = self.counts.next_chore;
+        let (number, kind) = (self.counts.next_chore, ChoreKind::Copy);
         let chore =
             ReplicationTask { number, since, file, kind, layout: layout.clone(), abandoned: None };
-        self.queue_in(state, chore, |region| kind == ChoreKind::Erase || region != layout.origin);
+        self.queue_in(state, chore, |region| region != layout.origin && regions.contains(region));
         number
+    }
+
+    /// Queues an erasure for every region. One that was not wanted may have stored the file for a reader.
+    pub(super) fn add_erasures(
+        &mut self,
+        state: &mut dyn State,
+        since: Time,
+        file: FileId,
+        layout: Layout,
+    ) {
+        let (number, kind) = (self.counts.next_chore, ChoreKind::Erase);
+        let chore = ReplicationTask { number, since, file, kind, layout, abandoned: None };
+        self.queue_in(state, chore, |_| true);
     }
 
     /// Has the `origin` of `file` erase `spans`. The file must be fenced, or have a record that has none of them.
@@ -348,8 +362,13 @@ impl Files {
         Ok(())
     }
 
-    pub(super) fn note_found(&mut self, state: &mut dyn State, number: u64) -> Result<(), KvError> {
+    pub(super) fn note_found(
+        &mut self,
+        state: &mut dyn State,
+        record: &Record,
+    ) -> Result<(), KvError> {
         for region in self.all_regions() {
+            let Some(number) = record.chore_in(region) else { continue };
             let chore = self.counted_chore(state, region, number)?;
             if let Some(chore) = chore.filter(|chore| chore.kind == ChoreKind::CopyLost) {
                 let chore =

@@ -9,6 +9,7 @@ mod chores;
 pub(super) mod holds;
 pub(super) mod owners;
 mod pins;
+mod placement;
 mod recent_chores;
 mod shares;
 mod survivors;
@@ -19,18 +20,22 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::{Added, Since};
 use tidewater_protocol::format::Level;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::losses::RecordPage;
+use tidewater_protocol::policy::RegionSet;
 use tidewater_protocol::reconcile::{ListedFile, Progress};
 use tidewater_protocol::slice::SliceLayout;
 use tidewater_protocol::txn::Lock;
-use tidewater_protocol::upkeep::{ChoreKind, Task};
+use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::{
     Extent, File, FileId, FsError, Layout, MAX_SPANS, RegionId, ShardId, Tail, Time,
 };
 
 use self::chores::Queue;
+use self::placement::Placement;
+pub use self::placement::{Narrow, TailCursor};
 use super::tails;
 use super::usage::remains;
 use super::youngest::RecentFileIds;
@@ -86,6 +91,8 @@ struct Record {
     layout: Layout,
     /// The number of its copy chores.
     chore: u64,
+    #[serde(default, with = "Added::<4585>")]
+    placement: Option<Since<2, Placement>>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -110,6 +117,7 @@ pub struct Files {
     broken: BTreeSet<FileId>,
     /// One for each region.
     queues: Vec<Queue>,
+    has_placed: bool,
     /// How many spans the command that is being applied has purged.
     spans_purged: usize,
     /// The records that an intent was about to share when that command began. No command purges after a prepare.
@@ -137,6 +145,7 @@ impl Files {
             counts,
             progress: PROGRESS.load(state)?,
             queues,
+            has_placed: placement::has_placed(state)?,
             spans_purged: 0,
             being_shared: SharedRecords::default(),
         })
@@ -165,7 +174,7 @@ impl Files {
                 break;
             }
             spans += record.layout.spans.len().max(1);
-            if !chores::is_queued(state, region, record.chore)? {
+            if record.is_held_in(state, region)? {
                 page.files.push((file, record.layout));
             }
         }
@@ -231,16 +240,6 @@ impl Files {
         RECORDS.get(state, &file)?.map(|record| self.holders_of(state, &record)).transpose()
     }
 
-    fn holders_of(&self, state: &dyn State, record: &Record) -> Result<Vec<RegionId>, KvError> {
-        let mut holders = Vec::new();
-        for region in self.all_regions().filter(|&region| !self.is_retired(region)) {
-            if !chores::is_queued(state, region, record.chore)? {
-                holders.push(region);
-            }
-        }
-        Ok(holders)
-    }
-
     /// When a file was last purged here.
     pub fn last_purge(&self) -> Time {
         self.counts.last_purge
@@ -272,6 +271,7 @@ impl Files {
         time: Time,
         file: FileId,
         layout: Layout,
+        regions: Option<Since<2, RegionSet>>,
     ) -> Result<(), KvError> {
         let may_be_fenced = Some(file) <= self.counts.last_fenced;
         assert!(
@@ -281,8 +281,11 @@ impl Files {
         self.youngest.add(file);
         self.broken.remove(&file);
         self.counts.last_recorded = self.counts.last_recorded.max(Some(file));
-        let chore = self.add_chores(state, time, file, ChoreKind::Copy, &layout);
-        RECORDS.put(state, &file, &Record { layout, chore });
+        let wanted = regions.map_or(RegionSet::ALL, Since::into_inner);
+        assert!(wanted.contains(layout.origin), "a file is kept in the region that wrote it");
+        let chore = self.add_copies(state, time, file, &layout, wanted);
+        let placement = regions.map(|it| it.map(|regions| self.place(state, regions)));
+        RECORDS.put(state, &file, &Record { layout, chore, placement });
         Ok(())
     }
 
@@ -321,7 +324,7 @@ impl Files {
         }
         // An intent may be about to write the record, and a second one would queue its copies twice.
         match layout.filter(|_| locks.on(&Lock::Record(file)).is_none()) {
-            Some(layout) => self.record(state, now, file, layout)?,
+            Some(layout) => self.record(state, now, file, layout, None)?,
             None => {
                 SPARED.put(state, &file, &());
                 self.broken.insert(file);
@@ -426,7 +429,7 @@ impl Files {
             Task::Found(files) => {
                 for file in files {
                     if let Some(record) = RECORDS.get(state, &file)? {
-                        self.note_found(state, record.chore)?;
+                        self.note_found(state, &record)?;
                     }
                 }
             }
@@ -538,7 +541,8 @@ impl Files {
             survivors::rehearse(state, file)?;
             let Some(record) = RECORDS.get(state, &file)? else { continue };
             for region in self.all_regions() {
-                self.rehearse_finishing(state, region, &[(record.chore, file)])?;
+                let chore = record.chore_in(region).map(|number| (number, file));
+                self.rehearse_finishing(state, region, chore.as_slice())?;
             }
         }
         Ok(())
@@ -587,9 +591,11 @@ impl Files {
         }
         self.spans_purged += record.layout.spans.len();
         for region in self.all_regions() {
-            self.drop_chore(state, region, record.chore, file)?;
+            if let Some(number) = record.chore_in(region) {
+                self.drop_chore(state, region, number, file)?;
+            }
         }
-        self.add_chores(state, now, file, ChoreKind::Erase, &record.layout);
+        self.add_erasures(state, now, file, record.layout);
         Ok(())
     }
 }
@@ -639,14 +645,15 @@ pub fn inspect(
     pins::inspect(state, page)?;
     holds::inspect(state, page)?;
     owners::inspect(state, page)?;
-    RECORDS.inspect(state, page, |file, Record { layout, chore }| {
-        let is_here = !chores::is_queued(state, region, chore)?;
-        let elsewhere = match is_here || chores::is_lost(state, region, chore)? {
+    RECORDS.inspect(state, page, |file, record| {
+        let is_here = record.is_held_in(state, region)?;
+        let is_lost = |number| chores::is_lost(state, region, number);
+        let elsewhere = match is_here || record.chore_in(region).map_or(Ok(false), is_lost)? {
             true => Vec::new(),
             false => files.holders(state, file)?.unwrap_or_default(),
         };
         let is_let_go = shares::is_purge_due(state, file)? && !owners::has_had_two(state, file)?;
-        Ok(Some(Row::Record { file, layout, is_here, elsewhere, is_let_go }))
+        Ok(Some(Row::Record { file, layout: record.layout, is_here, elsewhere, is_let_go }))
     })
 }
 

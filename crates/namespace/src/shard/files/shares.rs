@@ -132,7 +132,7 @@ impl Files {
         for (record, layout) in lost {
             // Its owner was lost with it, unless the pass has met one. If it meets one later, it keeps the record for good.
             let is_purge_due = !self.broken.contains(&record);
-            self.record(state, now, record, layout)?;
+            self.record(state, now, record, layout, None)?;
             SHARES.put(state, &record, &Shares { count: 0, is_purge_due });
         }
         self.join(state, file, Tail::joined(id, extents.iter().map(Extent::size).sum()), extents)

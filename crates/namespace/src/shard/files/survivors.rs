@@ -23,8 +23,8 @@ impl Files {
         tail: FileId,
     ) -> Result<(), KvError> {
         let Ok(row) = Since::new(level::of(state)?, ()) else { return Ok(()) };
-        let has_backlog = self.backlog_bytes().iter().any(|&bytes| bytes > 0);
-        let Some(file) = tails::file_of(state, tail)?.filter(|_| has_backlog) else {
+        let may_lack_any = self.has_placed || self.backlog_bytes().iter().any(|&bytes| bytes > 0);
+        let Some(file) = tails::file_of(state, tail)?.filter(|_| may_lack_any) else {
             return Ok(());
         };
         for record in tails::first_records(state, tail)? {

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::policy::Demand;
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{DirId, Entry, File, FileId, Name, Time};
 
@@ -47,6 +48,12 @@ pub struct Candidate {
     pub bytes: u64,
     /// Whether another file replaced it.
     pub is_replaced: bool,
+    /// That file.
+    #[serde(default, with = "tidewater_protocol::codec::Added::<4588>")]
+    pub replaced_by: Option<FileId>,
+    /// Where that file must be before this one is purged.
+    #[serde(default, with = "tidewater_protocol::codec::Added::<4587>")]
+    pub demand: Demand,
 }
 
 /// The candidates among a batch of a directory's versions, and the last version read unless there are no more.
@@ -62,6 +69,8 @@ impl Candidate {
             uid: file.access.uid,
             bytes: item.usage.history_bytes,
             is_replaced: item.usage.expendable_versions == 0,
+            replaced_by: None,
+            demand: Demand::Two,
         }
     }
 }
@@ -102,7 +111,8 @@ pub fn past_candidates(
         let (name, until, past) = row?;
         last = (count == PURGE_BATCH).then(|| (name.clone(), until));
         if let (Entry::File(file), Ending::Removed) = (&past.found.entry, &past.ending) {
-            found.push(Candidate::of(Removed { dir, name, until }, file, Item::of_past(&past)));
+            let it = Candidate::of(Removed { dir, name, until }, file, Item::of_past(&past));
+            found.push(Candidate { replaced_by: past.replaced_by, demand: past.demand(), ..it });
         }
     }
     Ok((found, last))
