@@ -322,6 +322,12 @@ fn check_features(cluster: &Cluster) {
         cluster.ok("backup verify expected/vault");
         compare(cluster, "backup get expected/vault /backed-up --to", "backed-up");
     }
+    // Policies came with metadata 16.
+    if let Ok(bytes) = fs::read(cluster.local("expected/scratch")) {
+        assert_eq!(cluster.json("policy list")[0]["expire_after_s"], 1000 * 86_400);
+        assert_eq!(cluster.json("stat /scratch/single")["regions"], serde_json::json!(["east"]));
+        assert!(cluster.get("--region west /scratch/single") == bytes);
+    }
 }
 
 /// The first release kept its high-water marks in memory, so they outlive its processes but not a reboot.

@@ -27,6 +27,7 @@ mod monitoring;
 mod mount;
 mod operations;
 mod permissions;
+mod policies;
 mod revocation;
 mod roles;
 mod rolling_restart;

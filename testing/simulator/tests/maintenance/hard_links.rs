@@ -316,7 +316,7 @@ impl Race<'_> {
 }
 
 /// Makes a `write`. If a cut leaves that in doubt, asks until the cluster tells whether it took effect.
-async fn settled(
+pub async fn settled(
     client: &Client,
     write: impl AsyncFnOnce(&Writing<'_>) -> tidewater_client::Result<Time>,
 ) -> tidewater_client::Result<Time> {
