@@ -77,11 +77,10 @@ impl Maintenance {
         // Readers report the blocks that a courier is just storing. One that is there by now need not be damaged.
         match self.on_disk(disk, move |disk| disk.scrub(block)).await {
             Ok(_) => return Ok(()),
+            Err(TaskError::Disk(BlockServiceError::Damaged)) => {}
             // A block that is merely missing may not have arrived yet, and is the courier's to bring.
-            Err(missing @ TaskError::Disk(BlockServiceError::Missing)) if is_awaited => {
-                return Err(missing);
-            }
-            _ => {}
+            Err(setback) if is_awaited => return Err(setback),
+            Err(_) => {}
         }
         match self.mend_from_abroad(place, span, origin).await {
             Err(abroad) if nearby.is_unreadable() && abroad.is_unreadable() => {
