@@ -34,12 +34,16 @@ Only the chosen designs were built, so the others have no figures.
 
 ## Measured
 
-The tree is that of `scripts/bench-size BINARY backup --files 10e6`, in 256 shards. The run had three replicas with caches of 300 MB and their stores in memory, an optimised build without LTO, and the main job at 20,000 calls a second.
-Servers, load and backup shared 8 cores.
+The tree is that of `scripts/bench-size BINARY backup --files 10e6`, in 256 shards. The run had three replicas with caches of 300 MB and their stores in memory, an optimised build without LTO, and the main job beside the backup.
+Servers, load and backup shared 8 cores of a machine whose other cores were busy. Each row is one run. The waits are the slowest 1%, without the backup and with it.
 
-| Run | Time | CPU of the command | Its memory | Bytes a file |
-|---|---|---|---|---|
-| First | 81.5 s | 32.9 s | 250 MB | 186 |
+| Main job | Time | CPU of the command | Its memory | Bytes a file | `stat` | `open` | move | publish |
+|---|---|---|---|---|---|---|---|---|
+| 10,000 calls a second | 64.7 s | 29.9 s | 275 MB | 186 | 5.2, 4.9 ms | 6.5, 7.4 ms | 22, 22 ms | 15, 14 ms |
+| 20,000 | 81.5 s | 32.9 s | 250 MB | 186 | 6.7, 8.6 ms | 8.2, **12.2 ms** | 27, **73 ms** | 24, 36 ms |
+
+At 20,000 the bounds of `open` (10 ms) and of moves (50 ms) were missed. The metadata nodes alone took over four of the eight cores there, and the backup slowed by a quarter, as its pacing should make it. We did not find out
+whether the waits were for cores or for the shards' locks. No store was read from a disk: a page then holds its shard while 64 KiB are read, which is a quarter of a page of `check`.
 
 A file that a client has saved also has an inode of 19 bytes, which a preloaded one lacks.
 
@@ -47,6 +51,10 @@ A file that a client has saved also has an inode of 19 bytes, which a preloaded 
 
 - The first version let a disk count if it had been heard within three heartbeats, to spare a small backup the wait for one. The simulator killed every keeper just before a backup, and a file there passed as protected. Now a disk counts only if it has been heard since the run began.
 - The first run of the benchmark gave 76 bytes a file. Its tree had no layouts: the script had failed to add the lengths to the workload.
+
+## What the tests catch
+
+Each of these was taken out in turn, and a test then failed: the versions that have ended since the instant, the search of all nodes, the sync of a kept block before its erasure, and the digest's check of a block that replaces a kept one.
 
 ## What is left
 

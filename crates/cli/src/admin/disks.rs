@@ -180,7 +180,7 @@ impl KeptBlocks {
     pub fn allow_dropping(self, what: &str, disks: impl Iterator<Item = DiskStatus>) -> Result<()> {
         match disks.map(|it| it.kept_bytes).fold(0, u64::saturating_add) {
             kept @ 1.. if !self.drop_kept => bail!(Exit::no(format!(
-                "{what} keeps {} of erased blocks, which backups may need. Leave it running until `keep_erased` has passed, or add --drop-kept",
+                "the disks of {what} keep {} of erased blocks, which backups may need. Leave them running until `keep_erased` has passed, or add --drop-kept",
                 ByteSize(kept)
             ))),
             _ => Ok(()),

@@ -140,7 +140,7 @@ async fn change(world: &World, client: &Client) -> tidewater_client::Result<()> 
                 (0..4100, Part::Kept),
                 (4100..4200, Part::New),
                 (4200..size, Part::Kept),
-                (size..size + 9000, Part::Hole),
+                (size..size + (256 << 10), Part::Hole),
             ];
             for range in writer.patch(Some(&found), &parts).await? {
                 writer.write(noise(world, (range.end - range.start) as usize)).await?;
@@ -237,6 +237,7 @@ fn a_backup_under_load_gives_back_its_instant_after_all_is_purged_and_moved_and_
         }
         // The instant must outlast the interruption, and the reads that the backup is compared with.
         let held = east.snapshot().await.map_err(violation)?;
+        rewrite_often(east, world, "/1/s7").await;
         let is_over = Cell::new(false);
         let load = async |region| {
             while !is_over.get() {
