@@ -27,7 +27,7 @@ The options were weighed by reading the code. None of the losers was built, so t
 But an id has the digest of its text, so only one text is worth keeping. A block replaces a kept one only if it matches that digest, and a read returns the first copy that does. A test tries all 81 orders of four such steps.
 
 **Rebalancing would never end.** The registry moves volumes off a disk that is crowded. On a keeping disk that frees nothing, since the moved blocks are kept, so it would have moved them all. Now only live bytes make a disk
-crowded, and only those must fit elsewhere for a drain. We found this by reading `registry/plan.rs`, and no test covers it.
+crowded, and only those must fit elsewhere for a drain. We found this by reading `registry/plan.rs`.
 
 ## What is left
 

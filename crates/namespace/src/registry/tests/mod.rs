@@ -673,6 +673,16 @@ fn a_crowded_disk_sheds_one_volume_at_a_time() {
     assert_eq!(world.successors(EAST).len(), 1);
 }
 
+#[test]
+fn a_disk_that_is_crowded_by_kept_blocks_sheds_nothing() {
+    let mut world = World::started(&[8]);
+    let disk = &mut world.nodes.get_mut(&NodeId(1)).unwrap()[0];
+    fill(disk, 95);
+    disk.kept_bytes = disk.used_bytes / 2;
+    world.wait(2);
+    assert_eq!(world.successors(EAST), []);
+}
+
 /// Successors here need room for their volume, and one that finds none is stalled after 30 s.
 #[test]
 fn a_disk_that_replaces_a_dead_one_in_a_full_region_keeps_its_room_for_the_repair() {
