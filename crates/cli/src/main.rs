@@ -6,6 +6,7 @@
 mod accounts;
 mod admin;
 mod allocator;
+mod backup;
 mod bench;
 mod cache;
 mod change;
@@ -34,6 +35,7 @@ mod options;
 mod output;
 mod paths;
 mod permissions;
+mod policy;
 mod process;
 mod put;
 mod quota;
@@ -101,6 +103,7 @@ enum Command {
     Watch(watch::Watch),
     Df(df::Df),
     Quota(quota::Quota),
+    Policy(policy::Policy),
     Mkdir(change::Mkdir),
     Cp(cp::Cp),
     Mv(change::Mv),
@@ -109,6 +112,7 @@ enum Command {
     History(history::History),
     Restore(history::Restore),
     Snapshot(snapshot::Snapshot),
+    Backup(backup::Backup),
     Ln(change::Ln),
     Chmod(permissions::Chmod),
     Chown(permissions::Chown),
@@ -153,8 +157,13 @@ impl Command {
             Command::Rmdir(command) => block_on(command.run(options)),
             Command::History(command) => block_on(command.run(options)),
             Command::Restore(command) => block_on(command.run(options)),
+            Command::Policy(command) => block_on(command.run(options)),
             Command::Quota(command) => block_on(command.run(options)),
             Command::Snapshot(command) => block_on(command.run(options)),
+            Command::Backup(command) => {
+                process::spare_memory();
+                block_on(command.run(options))
+            }
             Command::Ln(command) => block_on(command.run(options)),
             Command::Chmod(command) => block_on(command.run(options)),
             Command::Chown(command) => block_on(command.run(options)),

@@ -72,6 +72,14 @@ impl Layer {
         self.keys * CHANGE_OVERHEAD_BYTES + self.records.size_bytes()
     }
 
+    /// Starts to load what any write touches into the processor's cache.
+    pub fn prefetch(&self) {
+        if self.keys > 0 {
+            self.records.prefetch_end();
+            self.orders.iter().for_each(Order::prefetch_end);
+        }
+    }
+
     pub fn write(&mut self, key: &[u8], write: Write) {
         let (value, is_new) = match write {
             Write::Put(value) => (Some(value), false),
@@ -114,6 +122,7 @@ impl Layer {
 
     /// The records of all changes, in key order.
     pub fn all(&self) -> Vec<RecordId> {
+        self.records.prefetch_all();
         let mut all = Vec::with_capacity(self.orders.iter().map(Order::len).sum());
         self.orders.iter().for_each(|order| all.extend(order.range(&self.records, &[], None)));
         all
@@ -181,11 +190,11 @@ mod tests {
 
     use super::*;
 
-    /// Short keys, and long ones that differ only after their first sixteen bytes. Half are in runs.
+    /// Short keys, and long ones that differ only after their first 28 bytes. Half are in runs.
     fn key() -> impl Strategy<Value = Vec<u8>> {
         (
             prop_oneof![Just(1), Just(IN_RUN)],
-            prop_oneof![Just(0), Just(1), Just(15)],
+            prop_oneof![Just(0), Just(1), Just(15), Just(27)],
             vec(0..3u8, 0..5),
         )
             .prop_map(|(tag, same, rest)| [vec![tag; same], rest].concat())

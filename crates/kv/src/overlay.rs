@@ -85,6 +85,13 @@ impl Overlay {
         self.below.may_wait()
     }
 
+    /// Starts to load what any command touches into the processor's cache.
+    pub fn prefetch(&self) {
+        self.dirty.prefetch();
+        tidewater_buffers::prefetch(&*self.flushing);
+        tidewater_buffers::prefetch(&*self.below);
+    }
+
     /// About how much memory the writes since the last flush began take. Only a flush lowers it.
     pub fn dirty_bytes(&self) -> usize {
         self.dirty.size_bytes()
@@ -182,6 +189,10 @@ impl State for Overlay {
             self.cells.forget(cell);
         }
         self.dirty.write(key, write);
+    }
+
+    fn note_absent(&mut self, key: &[u8]) {
+        self.below.note_absent(key);
     }
 
     fn has_rows(&self, key: &[u8], rows: usize) -> bool {

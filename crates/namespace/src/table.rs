@@ -107,6 +107,11 @@ impl<K: Key, V: Value> Table<K, V> {
         state.write(&self.encode(key), Write::Delete);
     }
 
+    /// See [`State::note_absent`]. `key` is a whole key, or the id that a run begins with.
+    pub fn note_absent(&self, state: &mut dyn State, key: &impl Key) {
+        state.note_absent(&self.encode(key));
+    }
+
     /// See [`State::has_rows`].
     pub fn has_rows(&self, state: &dyn State, from: &impl Key, rows: usize) -> bool {
         state.has_rows(&self.encode(from), rows)
@@ -171,6 +176,18 @@ impl<K: Key, V: Value> Table<K, V> {
         let first = self.encode(prefix);
         let end = successor(&first);
         state.scan(&first.max(self.encode(from)), &end).map(|row| row.and_then(Self::decode_row))
+    }
+
+    /// Like [`Table::scan_since`], for the rows from the key `from` up to the key `to`, or to the end.
+    pub fn scan_between<'a>(
+        &self,
+        state: &'a dyn State,
+        from: &Option<K>,
+        to: Option<&K>,
+        time: Time,
+    ) -> impl Iterator<Item = Result<(K, V), KvError>> + use<'a, K, V> {
+        let end = to.map_or(KeyBytes::from_slice(&[self.tag + 1]), |to| self.encode(to));
+        state.scan_since(&self.encode(from), &end, time.0).map(|row| row.and_then(Self::decode_row))
     }
 
     /// Adds this table's part to `page`, describing each row as `describe` does.

@@ -197,6 +197,16 @@ methods! {
     155 SettleWrite: Meta,
     156 ListReservations: Meta,
 
+    // Directory policies.
+    162 GetPolicies: Reader,
+    163 ListPolicies: Reader,
+    164 FindCopies: Reader,
+    168 FindForeign: Meta | Storage,
+    169 CopyOut: Admin,
+    172 GetOwnPolicies: Meta,
+    174 SendPolicyLabels: Meta,
+    175 WidenFiles: Meta,
+
     // Snapshots: 230 to 245.
     230 FindSnapshot: Reader,
     231 ListSnapshots: Reader,
@@ -310,6 +320,14 @@ methods! {
     137 RelayCopies: Writer,
     138 RelayRead: Reader,
 
+    // Backups. Storage nodes answer the last two.
+    141 ScanDirs: Admin,
+    142 ScanEntries: Admin,
+    143 ScanTails: Admin,
+    144 ScanRecords: Admin,
+    145 ReadKeptBlock: Admin,
+    146 FindKeptBlocks: Admin,
+
     // Slices of records. Storage nodes answer the last two.
     133 GetSlice: Reader | Storage,
     134 IsSliceReplicated: Reader,
@@ -326,6 +344,7 @@ impl Method {
             || matches!(self, ListSnapshots | ReadSnapshot | GetSlice | IsSliceReplicated)
             || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
             || matches!(self, LookForLost | ListQuotas | ListOwners | ListChanges)
+            || matches!(self, GetPolicies | ListPolicies | FindCopies)
             || matches!(self, GetTailAt | Pin | FindMetadata | ListUnfinished)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
     }

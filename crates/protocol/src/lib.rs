@@ -18,6 +18,7 @@
 //!    there is, with the credential that it needs.
 
 mod access;
+pub mod backup;
 pub mod block;
 pub mod busiest;
 pub mod by_path;
@@ -45,6 +46,7 @@ mod name;
 pub mod node;
 pub mod permissions;
 pub mod planted;
+pub mod policy;
 pub mod quota;
 pub mod rack;
 pub mod read;

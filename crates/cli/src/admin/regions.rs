@@ -1,13 +1,14 @@
 //! `admin retire-region`.
 //!
-//! The region first stops taking writes. The others then copy what only it has, and are checked for
+//! The region first stops taking writes. The others then copy what only it has, whatever the policies say, and are checked for
 //! every block. Only then does it leave the map. Nothing on its own disks is erased.
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use tidewater_check::{Depth, whole_in_none};
-use tidewater_client::{Client, Error, OVERDUE_COPY};
-use tidewater_protocol::{ClusterMap, PrimaryEpoch, RegionId, RegionState};
+use tidewater_client::{Client, Error, OVERDUE_COPY, Policies};
+use tidewater_protocol::registry::ListDisks;
+use tidewater_protocol::{ClusterMap, GroupId, PrimaryEpoch, RegionId, RegionState};
 
 use super::{Cluster, is_overtaken, region_named, wait};
 use crate::exit::Exit;
@@ -28,6 +29,8 @@ pub struct RetireRegion {
     /// Instead, let a region whose retirement was interrupted take writes again
     #[arg(long, conflicts_with = "lose_files")]
     cancel: bool,
+    #[command(flatten)]
+    kept: super::disks::KeptBlocks,
 }
 
 impl RetireRegion {
@@ -44,6 +47,8 @@ impl RetireRegion {
             bail!(Exit::usage("run this with the --region of one that stays"));
         }
         if state != RegionState::Retired {
+            let disks = cluster.client.call_replica(GroupId::Registry, &ListDisks(region)).await?;
+            self.kept.allow_dropping(name, disks.into_iter())?;
             cluster.change_state(region, map.epoch, state, leaving).await?;
             if let Err(refusal) = self.hand_over_files(cluster, region).await {
                 cluster.cancel_retirement(region).await?;
@@ -82,8 +87,17 @@ impl RetireRegion {
     async fn hand_over_files(&self, cluster: &Cluster<'_>, region: RegionId) -> Result<()> {
         let others = cluster.other_regions(region).await?;
         // One region with each file is enough, and the check says if there is one.
-        join_all(others.iter().map(Client::sync_contents)).await;
-        match list_lacking(&others, Depth::Contents).await? {
+        let copy_out = async || {
+            _ = Policies::of(&others[0]).copy_out().await;
+            join_all(others.iter().map(Client::sync_contents)).await;
+        };
+        copy_out().await;
+        let lacking = list_lacking(&others, Depth::Contents).await?;
+        if lacking == 0 {
+            // A save that was under way when writes were stopped has no copy queued, if a policy keeps it there.
+            copy_out().await;
+        }
+        match lacking {
             lacking @ 1.. if !self.lose_files => bail!(Exit::no(format!(
                 "no other region has all of {}. Bring it back, or give them up with --lose-files",
                 count(lacking, "file")

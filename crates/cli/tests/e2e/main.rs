@@ -2,6 +2,7 @@
 
 mod admin;
 mod attacks;
+mod backup;
 mod bench;
 mod check;
 mod clocks;
@@ -26,6 +27,7 @@ mod monitoring;
 mod mount;
 mod operations;
 mod permissions;
+mod policies;
 mod revocation;
 mod roles;
 mod rolling_restart;

@@ -4,12 +4,14 @@
 //! a command reads no other row whenever its rehearsal says so.
 
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::policy::PolicyEffect;
 use tidewater_protocol::txn::{Effect, Lock, Settle, Steps};
 use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::write::{Mutation, NewFile, Onto, Op};
 use tidewater_protocol::{DirId, Entry, Name, Time};
 
-use super::{Command, Shard, dirs, history, usage};
+use super::policies::PolicyStep;
+use super::{Audience, Command, Shard, dirs, history, usage};
 use crate::{level, tally};
 
 impl Command {
@@ -28,11 +30,12 @@ impl Shard {
         state: &dyn State,
         now: Time,
         command: &Command,
+        audience: Audience,
     ) -> Result<bool, KvError> {
         match command {
             Command::Write { mutation, .. } => self.rehearse_write(state, now, mutation),
             Command::Decline(id, _) => self.outcomes.recall(state, id, now).map(|_| true),
-            Command::Steps(steps) => self.rehearse_steps(state, steps),
+            Command::Steps(steps) => self.rehearse_steps(state, steps, audience),
             Command::Tick(_) | Command::Relayed(_) | Command::AddUptime { .. } => Ok(true),
             Command::Upkeep(Task::Done(region, done)) => {
                 self.files.rehearse_finishing(state, *region, &done.chores).map(|()| true)
@@ -50,7 +53,24 @@ impl Shard {
             Command::DropFences(born_before) => {
                 self.files.rehearse_dropping_fences(state, **born_before).map(|()| false)
             }
+            Command::Policy(step) => self.rehearse_policy_step(state, step).map(|()| false),
             _ => Ok(false),
+        }
+    }
+
+    fn rehearse_policy_step(&self, state: &dyn State, step: &PolicyStep) -> Result<(), KvError> {
+        match step {
+            PolicyStep::Label(labels) => {
+                labels.iter().try_for_each(|it| self.policies.of(state, it.dir).map(drop))
+            }
+            PolicyStep::Sweep(pages) => {
+                let mut names = pages.iter().flat_map(|page| page.names());
+                names.try_for_each(|(dir, name)| dirs::rehearse_entry(state, dir, name))
+            }
+            PolicyStep::Widen(records) => {
+                records.iter().try_for_each(|it| self.files.layout(state, it.0).map(drop))
+            }
+            PolicyStep::Spread(_) | PolicyStep::Relayed(_) => Ok(()),
         }
     }
 
@@ -71,12 +91,18 @@ impl Shard {
         }
         for at in request.op.places() {
             dirs::rehearse(state, at.dir.id)?;
+            self.policies.fact(state, at.dir.id)?;
             is_all &= rehearse_name(state, at.dir.id, &at.name, true)?;
         }
         Ok(is_all)
     }
 
-    fn rehearse_steps(&self, state: &dyn State, steps: &Steps) -> Result<bool, KvError> {
+    fn rehearse_steps(
+        &self,
+        state: &dyn State,
+        steps: &Steps,
+        audience: Audience,
+    ) -> Result<bool, KvError> {
         let mut is_all = steps.sweep.is_none();
         // A directory that grows large begins its index only at a level that has one.
         if !steps.settles.is_empty() {
@@ -90,14 +116,21 @@ impl Shard {
                 is_all &= self.rehearse_effect(state, settle, effect)?;
             }
         }
+        if audience == Audience::Nobody {
+            return Ok(is_all);
+        }
         for lock in steps.prepares.iter().flat_map(|prepare| &prepare.locks) {
             match lock {
                 Lock::Name(dir, name) => {
                     dirs::rehearse(state, *dir)?;
                     dirs::rehearse_entry(state, *dir, name)?;
                     usage::account(state, *dir)?;
+                    self.policies.fact(state, *dir)?;
                 }
-                Lock::Directory(dir) => _ = (dirs::get(state, *dir)?, usage::account(state, *dir)?),
+                Lock::Directory(dir) => {
+                    _ = (dirs::get(state, *dir)?, usage::account(state, *dir)?);
+                    self.policies.fact(state, *dir)?;
+                }
                 Lock::Record(file) => _ = self.files.is_spent(state, *file)?,
                 Lock::NewDirectory(_) | Lock::PathsThrough(_) | Lock::Lease(_) => {}
                 _ => is_all = false,
@@ -115,7 +148,11 @@ impl Shard {
         let (dir, name, may_end) = match effect {
             Effect::MoveFile(dir, name, ..) | Effect::MoveOut(dir, name) => (*dir, name, false),
             Effect::Remove(dir, name, _) | Effect::Put(dir, name, _) => (*dir, name, true),
-            Effect::Record(file, _) => return self.files.is_spent(state, *file).map(|_| true),
+            Effect::Record(file, _) | Effect::PlacedRecord(file, ..) => {
+                return self.files.is_spent(state, *file).map(|_| true);
+            }
+            Effect::Policy(_, it) if matches!(**it, PolicyEffect::Widen(_)) => return Ok(true),
+            Effect::Policy(dir, _) => return self.policies.of(state, *dir).map(|_| false),
             Effect::MakeDir(..) => return usage::is_counted(state).map(|_| true),
             Effect::BreakPaths(_) => return Ok(true),
             Effect::SetParent(dir, _) => return dirs::rehearse(state, *dir).map(|()| true),

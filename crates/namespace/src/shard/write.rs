@@ -13,8 +13,8 @@ use tidewater_protocol::write::{Mutation, Op, Removed, RequestId};
 use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId, codec};
 
 use super::{
-    Output, Shard, conditions, dirs, history, links, long_joins, receipts, successors, tails,
-    unfinished, usage,
+    Audience, Output, Shard, conditions, dirs, history, links, long_joins, receipts, successors,
+    tails, unfinished, usage,
 };
 use crate::coordinator::shard_of_lock;
 use crate::rules::{self, OpContext, Plan};
@@ -145,6 +145,7 @@ impl Shard {
         state: &mut dyn State,
         now: &mut Time,
         steps: Steps,
+        audience: Audience,
     ) -> Result<Vec<Vote>, KvError> {
         let is_in_order = self.intents.admit(state, &steps);
         for mut settle in steps.settles {
@@ -175,6 +176,7 @@ impl Shard {
         let mut vote_bytes = 0;
         for prepare in steps.prepares.iter().filter(|_| is_in_order) {
             if let Some(time) = self.intents.prepare(state, prepare, *now)
+                && audience == Audience::Proposer
                 && vote_bytes < FULL_VOTES_BYTES
             {
                 let mut facts = self.facts(state, *now, &prepare.locks)?;
@@ -228,8 +230,10 @@ impl Shard {
                     (!history::is_last_removed(state, removed, *time)?)
                         .then_some(Fact::FsError(FsError::StalePath))
                 }
-                Lock::Ask(Question::Holds(condition)) => (!conditions::holds(state, condition)?)
-                    .then_some(Fact::FsError(FsError::Outdated)),
+                Lock::Ask(Question::Holds(condition)) => {
+                    (!conditions::holds(state, &self.policies, condition)?)
+                        .then_some(Fact::FsError(FsError::Outdated))
+                }
                 Lock::Ask(Question::HasRoomForLease(_, uid)) => {
                     (!self.leases.has_room_for(*uid)).then_some(Fact::FsError(FsError::NoSpace))
                 }
@@ -265,6 +269,10 @@ impl Shard {
                 *lock
             {
                 facts.extend(usage::account(state, dir)?.into_fact(dir));
+                facts.extend(self.policies.fact(state, dir)?);
+            }
+            if let Lock::Shared(_, records) = lock {
+                facts.extend(self.files.shared_regions(state, records)?);
             }
         }
         Ok(facts)
@@ -337,14 +345,20 @@ impl Shard {
             Effect::HandOnDir(dir, successor, descent) => {
                 successors::add_for_dir(state, time, dir, successor, descent.map(|it| *it))
             }
-            Effect::Record(file, layout) => self.files.record(state, time, file, layout),
+            Effect::Record(file, layout) => self.files.record(state, time, file, layout, None),
+            Effect::PlacedRecord(file, layout, regions) => {
+                self.files.record(state, time, file, layout, Some(regions))
+            }
+            Effect::Policy(dir, effect) => {
+                self.carry_out_policy(state, time, dir, effect.into_inner())
+            }
             Effect::EraseAbandoned(file, origin, spans) => {
                 self.files.erase_abandoned(state, time, (file, origin), spans);
                 Ok(())
             }
             Effect::MakeDir(dir, parent, access) => {
                 dirs::make(state, time, offset, dir, parent, access);
-                usage::open_account(state, dir)
+                usage::open_account(state, dir, access.uid)
             }
             Effect::Label(dir, quotas) => self.inherit_quotas(state, time, dir, quotas),
             Effect::SetQuota(dir, change) => self.set_quota(state, dir, change),
@@ -357,6 +371,7 @@ impl Shard {
                     history::note_emptied(state, dir, after)?;
                 }
                 dirs::remove(state, time, dir)?;
+                self.policies.forget(state, dir)?;
                 usage::close_account(state, dir)
             }
             Effect::KeepUnfinished(dir, name, file) => {

@@ -5,6 +5,7 @@
 
 mod absent_regions;
 mod appending;
+mod backups;
 mod batches;
 mod branches;
 mod copying;
@@ -27,10 +28,12 @@ mod old_ids;
 mod open_files;
 mod passes;
 mod patches;
+mod policies;
 mod purging;
 mod quotas;
 mod racks;
 mod random_past;
+mod random_policies;
 mod random_rights;
 mod reaping;
 mod relays;
