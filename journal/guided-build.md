@@ -26,6 +26,12 @@ The ports gain almost nothing now, where the trial gave 15%. We guess that the f
 The highest rates that held in steps of 50,000 were 210,000 and 310,000. [docs/performance.md](../docs/performance.md#40000-clients) has every run. For two minutes the guided build missed at 310,000, with a stall of 3 s that we have not explained, and then held at 279,000.
 
 **What failed.** The first try used the profile `dist`, beside a plain build with fat LTO, and was stopped after 20 minutes with no log. With `release` the whole script took under 11 minutes, beside two other builds.
-So **the script has run to its end only with `release`**; with `dist`, only on a toy workspace. What the profile does to large files and to a mount was not measured.
+What the profile does to large files and to a mount was not measured.
+
+**Fat LTO lost.** Later the script did run to its end with `dist`, at `71ab851c`, on six busy cores. The last link took 20 minutes on one core and 8 GB, where thin LTO with the same profile took under 4 on eight.
+In turn on eight cores, at 50,000 calls a second from 4,000 clients, fat LTO took 39.3 and 41.8 µs a call on the metadata nodes, and thin 41.9 and 43.1. The load took 21.2 and 22.9, against 22.2 and 23.9.
+So it saves 3 to 6%, which is about what one run differs from the next. A build that takes half an hour is one that nobody measures, so the package has thin LTO, and `scripts/build-tuned dist` the other.
+
+That run also showed two faults of the packaging. The training waited five minutes for its mount to end, since another mount namespace had a copy of it. And the wheel did not build, since `python/Cargo.lock` was out of date and the tests had rewritten it silently. They now build with `--locked`.
 
 For comparison, `92fd7787` with fat LTO once held 250,000 for two minutes, before the safety fixes that took `ec2acdd3` down to 160,000.
