@@ -44,7 +44,7 @@ pub use micro::Micro;
 pub use plan::{Part, Plan, Stage};
 pub use posix::{Mounts, Program, run_on_mounts};
 pub use progress::{Phase, Progress, Snapshot};
-pub use report::{OpReport, Report, Second};
+pub use report::{Longest, OpReport, Report, Second};
 pub use run::run;
 pub use start::Start;
 pub use workload::Workload;

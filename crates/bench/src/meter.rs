@@ -8,9 +8,9 @@ use hdrhistogram::Histogram;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
-use crate::Second;
 use crate::fault::{Checked, Fault, REFUSED};
 use crate::workload::Op;
+use crate::{Longest, Second};
 
 /// The most wrong answers and errors that are described, each.
 pub(crate) const MAX_EXAMPLES: usize = 10;
@@ -36,6 +36,8 @@ pub(crate) struct Tally {
     pub wrong_examples: Vec<String>,
     pub longest_wait: Duration,
     pub timeline: Vec<Second>,
+    /// For the same seconds.
+    pub longest: Vec<Longest>,
     /// How long after they were due the calls of an open loop began.
     pub sent_late: Waits,
 }
@@ -66,7 +68,9 @@ impl Waits {
 impl Meter {
     pub fn new(window: Range<Instant>) -> Meter {
         let seconds = (window.end - window.start).as_secs_f64().ceil() as usize;
-        let tally = Tally { timeline: vec![Second::default(); seconds], ..Tally::default() };
+        let (timeline, longest) =
+            (vec![Second::default(); seconds], vec![Longest::default(); seconds]);
+        let tally = Tally { timeline, longest, ..Tally::default() };
         Meter { window, tally: Mutex::new(tally) }
     }
 
@@ -110,6 +114,7 @@ impl Meter {
         }
         tally.longest_wait = tally.longest_wait.max(wait);
         let second = ((ended - self.window.start).as_secs() as usize).min(tally.timeline.len() - 1);
+        tally.longest[second].count_wait(op, wait);
         let second = &mut tally.timeline[second];
         if is_right {
             second.ops += in_window;

@@ -9,6 +9,7 @@ use hdrhistogram::serialization::{Deserializer, Serializer, V2DeflateSerializer}
 use serde::{Deserialize, Serialize};
 
 use crate::meter::{Tally, Waits, keep_example};
+use crate::workload::Op;
 use crate::{Error, Plan};
 
 /// What a run measured. `docs/benchmarks.md` defines each figure.
@@ -27,6 +28,8 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sent_late: Option<OpReport>,
     pub timeline: Vec<Second>,
+    #[serde(default)]
+    pub longest_by_region: BTreeMap<String, Vec<Longest>>,
     pub errors_by_kind: BTreeMap<String, u64>,
     pub error_examples: Vec<String>,
     pub wrong_examples: Vec<String>,
@@ -84,6 +87,34 @@ impl Second {
     }
 }
 
+/// The longest waits among the calls that ended in one second, in one region.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Longest {
+    /// Of those that read metadata.
+    pub lookup_ms: u64,
+    /// Of those that read a file's bytes.
+    pub read_ms: u64,
+    /// Of all others.
+    pub write_ms: u64,
+}
+
+impl Longest {
+    pub(crate) fn count_wait(&mut self, op: Op, wait: Duration) {
+        let longest_ms = match op {
+            Op::Stat | Op::StatMissing | Op::Open | Op::List | Op::Lookup => &mut self.lookup_ms,
+            Op::Read | Op::ReadRange => &mut self.read_ms,
+            _ => &mut self.write_ms,
+        };
+        *longest_ms = (*longest_ms).max(wait.as_millis() as u64);
+    }
+
+    fn add(&mut self, other: &Longest) {
+        self.lookup_ms = self.lookup_ms.max(other.lookup_ms);
+        self.read_ms = self.read_ms.max(other.read_ms);
+        self.write_ms = self.write_ms.max(other.write_ms);
+    }
+}
+
 impl OpReport {
     fn new(waits: &Waits, duration_s: f64) -> OpReport {
         let mut encoded = Vec::new();
@@ -130,6 +161,7 @@ impl Report {
             sent_late: (tally.sent_late.count > 0)
                 .then(|| OpReport::new(&tally.sent_late, duration_s)),
             timeline: tally.timeline.clone(),
+            longest_by_region: [(region.to_owned(), tally.longest.clone())].into(),
             errors_by_kind: tally
                 .errors
                 .iter()
@@ -190,6 +222,11 @@ impl Report {
         self.audited &= part.audited;
         self.timeline.resize(self.timeline.len().max(part.timeline.len()), Second::default());
         self.timeline.iter_mut().zip(&part.timeline).for_each(|(sum, second)| sum.add(second));
+        for (region, seconds) in &part.longest_by_region {
+            let sums = self.longest_by_region.entry(region.clone()).or_default();
+            sums.resize(sums.len().max(seconds.len()), Longest::default());
+            sums.iter_mut().zip(seconds).for_each(|(sum, second)| sum.add(second));
+        }
         for (kind, count) in &part.errors_by_kind {
             *self.errors_by_kind.entry(kind.clone()).or_default() += count;
         }
