@@ -47,6 +47,9 @@ const CROWDED_FOR: Duration = Duration::from_secs(3);
 const PROBES: usize = 4;
 const PROBE_GAP: Duration = Duration::from_millis(25);
 
+/// A node that has restarted refuses its old ticket, and the link asks for another only after a rest that is just under this.
+const TICKET_PAUSE: Duration = Duration::from_millis(1100);
+
 /// Counts answers. Threads may lose each other's counts. It begins with nothing saved: a crowd of quiet clients would each spend
 /// that on a network that is full, which no node can tell them of.
 #[derive(Default)]
@@ -176,6 +179,12 @@ impl Client {
         let usually = present.takes_datagrams().then(|| present.usual_wait().unwrap_or_default());
         let (client, limit) = (self.clone(), usually.map(|it| self.hedge_delay(it)));
         self.env().spawn(async move {
+            // A greeting costs a node as much as five datagrams, and a slow one has a whole crowd that asks.
+            if let Some(limit) = limit
+                && (timeout(limit, peer.probe()).await.is_err() || client.is_shed_by(&peer))
+            {
+                return;
+            }
             // What it knows of leaders may be as old as its trouble, so nothing is learnt from it.
             let retry = client.retry(Purpose::Read, deadline_after(client.timeout));
             let Ok(welcome) = retry.attempt(&peer, &client.hello()).await else { return };
@@ -183,7 +192,7 @@ impl Client {
                 Some(limit) => welcome.lagging == 0 && is_prompt(&peer, limit).await,
                 None => true,
             };
-            if is_fit {
+            if is_fit && !(limit.is_some() && client.is_shed_by(&peer)) {
                 client.shared.routing.pardon(node);
             }
         });
@@ -192,13 +201,17 @@ impl Client {
 
 async fn is_prompt(peer: &Peer, limit: Duration) -> bool {
     peer.prepare_datagrams().await;
+    if !peer.takes_datagrams() {
+        sleep(TICKET_PAUSE).await;
+        peer.prepare_datagrams().await;
+    }
     for _ in 0..PROBES {
         sleep(PROBE_GAP).await;
         if timeout(limit, peer.probe()).await.is_err() {
             return false;
         }
     }
-    !is_crowded(peer)
+    peer.takes_datagrams() && !is_crowded(peer)
 }
 
 #[test]

@@ -23,7 +23,7 @@ use crate::message::Envelope;
 use crate::node::{CEILING_AHEAD, Node, Request};
 use crate::reads::{Ask, ReadIndexResponse, Reads, confirm_reads};
 use crate::replica::Proposal;
-use crate::{Clock, Config, Disks, Machine, Placement, Seats, Status};
+use crate::{Clock, Config, Disks, Fitness, Machine, Placement, Seats, Status};
 
 /// The largest command.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
@@ -389,6 +389,11 @@ impl<M: Machine> Host<M> {
         let (reply, done) = oneshot::channel();
         self.tell(Request::HandOver(reply)).await;
         drop(tokio::time::timeout(HAND_OVER_TIMEOUT, done).await);
+    }
+
+    /// Says how well this node would lead, from now on.
+    pub async fn set_fitness(&self, fitness: Fitness) {
+        self.tell(Request::SetFitness(fitness)).await;
     }
 
     /// Waits until a fault has stopped the replicas. The process should then end.

@@ -21,6 +21,7 @@
 //! 7. `snapshots` and `quotas`, which have types of their own.
 //! 8. `transition` to another primary region, and the `epoch_gate` that keeps epochs apart.
 //! 9. The format `levels`, which let servers of two releases work together.
+//! 10. An `outlier`, which is much slower than its replica set, gives its work away.
 
 mod absences;
 mod ancestry;
@@ -48,6 +49,7 @@ mod machine;
 mod map;
 mod node;
 mod open_files;
+mod outlier;
 mod outlook;
 mod pace;
 mod pass;
@@ -192,6 +194,7 @@ impl MetadataServer {
             racks::routes,
             status::routes,
             vitals::routes,
+            outlier::routes,
             busiest::routes,
             vouch::routes,
             transition::routes,
@@ -202,6 +205,7 @@ impl MetadataServer {
         let outlook = outlook::Lookout::new(&node, &mut router);
         let mut tasks = vec![
             env.spawn_owned(outlook.run()),
+            env.spawn_owned(outlier::watch(node.clone(), router.traffic())),
             env.spawn_owned(node.clone().follow_registry(stored_map.clone(), config.contacts)),
             env.spawn_owned(node.clone().store_maps(store.clone())),
             env.spawn_owned(node.clone().keep_calendar()),

@@ -23,14 +23,20 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
-    async fn hello(self: Arc<Self>, _: Context, hello: Hello) -> Result<Welcome, RpcError> {
-        let (map, groups) = (self.map(), self.shards.groups());
-        let leaders = groups.filter_map(|group| Some((group, self.host.leader(group)?))).collect();
+    /// As in a [`Welcome`].
+    pub fn lagging(&self) -> u32 {
+        let map = self.map();
         let lags = |&group: &_| {
             !self.host.keeps_up(group) && map.replicas(group, self.region).contains(&self.id)
         };
+        self.shards.groups().filter(lags).count() as u32
+    }
+
+    async fn hello(self: Arc<Self>, _: Context, hello: Hello) -> Result<Welcome, RpcError> {
+        let (map, groups) = (self.map(), self.shards.groups());
+        let leaders = groups.filter_map(|group| Some((group, self.host.leader(group)?))).collect();
         Ok(Welcome {
-            lagging: self.shards.groups().filter(lags).count() as u32,
+            lagging: self.lagging(),
             map: (map.version > hello.map_version).then(|| (*map).clone()),
             clock: self.read_clock()?,
             mark: self.tide.borrow().mark(),

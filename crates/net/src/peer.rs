@@ -195,6 +195,11 @@ impl Peer {
         self.link.busy_until()
     }
 
+    /// The [`News::shed_lots`] of its last datagram, while reads go that way. Otherwise zero.
+    pub fn shed_lots(&self) -> u8 {
+        self.link.channel().map_or(0, |channel| channel.shed_lots())
+    }
+
     /// Has all that is sent from now until then leave together, unless an earlier hold is still in force.
     pub fn hold_until(&self, until: Instant) {
         self.link.hold_until(until);

@@ -170,6 +170,7 @@ methods! {
     215 HoldHistory: Meta,
     124 FindListSerials: Meta,
     216 ShortOfRoom: Meta,
+    163 GetStrain: Meta,
 
     // Quotas.
     205 GetRoom: Reader,

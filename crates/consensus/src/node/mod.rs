@@ -29,7 +29,7 @@ use tokio::sync::oneshot;
 use crate::links::{BEAT_TICKS, TICK};
 use crate::message::{Envelope, Message};
 use crate::replica::{Context, Proposal, Replica};
-use crate::{Machine, Placement, Status};
+use crate::{Fitness, Machine, Placement, Status};
 use feeding::Feeding;
 use resting::Resting;
 use schedule::Schedule;
@@ -57,6 +57,7 @@ pub enum Request<M: Machine> {
     KnowsOfLoss(oneshot::Sender<bool>),
     Vouch,
     SetTrust(Trust),
+    SetFitness(Fitness),
     AllowFounding,
     Pause(Duration),
     Fence(bool),
@@ -90,6 +91,8 @@ pub struct Node<M: Machine> {
     missed_learners: u32,
     /// Those who vote, and are to stay voters, in every group that this node votes in. Only they have all of its learners.
     peers_in_all: BTreeSet<NodeId>,
+    /// As its server has last said.
+    fitness: Fitness,
     /// See [`Host::pause`](crate::Host::pause) and [`Host::fence`](crate::Host::fence).
     paused_until_tick: u64,
     is_fenced: bool,
@@ -153,6 +156,7 @@ impl<M: Machine> Node<M> {
             }
             Request::Vouch => self.vouch(),
             Request::SetTrust(trust) => self.hear_trust(trust),
+            Request::SetFitness(fitness) => self.fitness = fitness,
             Request::AllowFounding => {
                 self.cx.may_found = true;
                 self.wake_all(Replica::seek_proof);
@@ -227,7 +231,12 @@ impl<M: Machine> Node<M> {
         self.cx.outreached_ticks = if is_outreached { self.cx.outreached_ticks + 1 } else { 0 };
         let lags = awake.iter().map(|group| self.replicas[group].lag());
         self.cx.handle_lag(lags.fold(0, u64::saturating_add));
+        let can_stand_in = |&it: &_| self.cx.links.can_stand_in(it, self.missed_learners);
+        let mut others = self.peers_in_all.iter().filter(|&&it| it != self.cx.me);
+        let is_spare = others.clone().count() > 1 && others.all(can_stand_in);
+        self.cx.fitness = if is_spare { self.fitness } else { Fitness::Fit };
         self.cx.willing = !self.cx.must_hand_over()
+            && self.cx.fitness == Fitness::Fit
             && !is_outreached
             && !self.schedule.is_slowing()
             && self.cx.tick >= self.cx.lagging_until;

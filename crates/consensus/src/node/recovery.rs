@@ -118,6 +118,7 @@ impl<M: Machine> Node<M> {
             peers_in_all: Default::default(),
             paused_until_tick: 0,
             is_fenced: config.epoch.is_fenced,
+            fitness: Default::default(),
             farewells: Vec::new(),
         })
     }

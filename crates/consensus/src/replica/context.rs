@@ -19,7 +19,7 @@ use crate::layout::Header;
 use crate::links::Links;
 use crate::machine::Loader;
 use crate::message::Message;
-use crate::{Config, Limits, Mark, Placement};
+use crate::{Config, Fitness, Limits, Mark, Placement};
 
 /// A node hands over once another voter has reached more learners for this long. Links mend a little
 /// apart when a learner or a region returns, and that should move no leader. Two seconds are a guess.
@@ -71,6 +71,7 @@ pub struct Context<M> {
     /// of the learners, which only a leader feeds.
     pub is_leaving: bool,
     pub is_disk_stalled: bool,
+    pub fitness: Fitness,
     pub outreached_ticks: u64,
     /// The tick until which it counts as catching up.
     pub lagging_until: u64,
@@ -137,6 +138,7 @@ impl<M> Context<M> {
             willing: true,
             is_leaving: false,
             is_disk_stalled: false,
+            fitness: Fitness::Fit,
             outreached_ticks: 0,
             lagging_until: 0,
             is_far_behind: false,
@@ -168,7 +170,10 @@ impl<M> Context<M> {
     }
 
     pub fn must_hand_over(&self) -> bool {
-        self.is_leaving || self.is_disk_stalled || self.outreached_ticks >= OUTREACHED_TICKS
+        self.is_leaving
+            || self.is_disk_stalled
+            || self.fitness == Fitness::Unfit
+            || self.outreached_ticks >= OUTREACHED_TICKS
     }
 
     /// As many fetches as could fill one window.

@@ -27,6 +27,7 @@ pub fn news(node: &Node) -> News {
         map_version: node.map.read().version,
         term_jump: node.host.term_jump(),
         gathers_writes: node.pace.has_had_crowd(),
+        shed_lots: node.outlier.shed_lots(),
         ..News::default()
     }
 }

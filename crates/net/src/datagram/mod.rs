@@ -28,7 +28,7 @@ mod windows;
 pub(crate) use channel::{Channel, Ending, Event, OpenCall, Outgoing};
 pub use direct::{Direct, SentRead};
 pub(crate) use packet::first_packet_bytes;
-pub use packet::{Answer, CallRef, Calls, News, Outcome, PACKET_BYTES, PacketKind, peek};
+pub use packet::{Answer, CallRef, Calls, LOTS, News, Outcome, PACKET_BYTES, PacketKind, peek};
 pub(crate) use repeats::{Schedule, Signs, Step};
 pub use replies::{MAX_REPLY_BYTES, Replies};
 pub use session::{CallPacket, Opened, Session, Ticket};

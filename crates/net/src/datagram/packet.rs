@@ -128,6 +128,9 @@ impl Key {
     }
 }
 
+/// Each client draws one of so many lots. See [`News::shed_lots`].
+pub const LOTS: u8 = 16;
+
 /// What a server says of itself in every reply, so that its callers need not ask.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct News {
@@ -139,21 +142,24 @@ pub struct News {
     pub is_crowded: bool,
     /// Whether so many clients write through it that an occasional write is best sent as a datagram.
     pub gathers_writes: bool,
+    /// Clients whose lot is below this should read from another node, since this one is much slower. It is under [`LOTS`].
+    pub shed_lots: u8,
 }
 
 impl News {
     pub(super) fn write(&self, bytes: &mut Vec<u8>) {
         bytes.put_u64_le(self.map_version);
         bytes.put_u64_le(self.term_jump);
-        bytes.put_u8(u8::from(self.is_crowded) | u8::from(self.gathers_writes) << 1);
+        let flags = u8::from(self.is_crowded) | u8::from(self.gathers_writes) << 1;
+        bytes.put_u8(flags | self.shed_lots << 4);
     }
 
     pub(super) fn split(body: &[u8]) -> Option<(News, &[u8])> {
         let (mut news, rest) = body.split_at_checked(NEWS_BYTES)?;
         let (map_version, term_jump) = (news.get_u64_le(), news.get_u64_le());
         let flags = news.get_u8();
-        let (is_crowded, gathers_writes) = (flags & 1 != 0, flags & 2 != 0);
-        Some((News { map_version, term_jump, is_crowded, gathers_writes }, rest))
+        let (is_crowded, gathers_writes, shed_lots) = (flags & 1 != 0, flags & 2 != 0, flags >> 4);
+        Some((News { map_version, term_jump, is_crowded, gathers_writes, shed_lots }, rest))
     }
 }
 

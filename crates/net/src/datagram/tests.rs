@@ -18,7 +18,8 @@ use crate::{Connection, Env, Line, Listener, Origin, Platform};
 const HOME: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
 const CLIENT: Serial = Serial(1);
 const SERVER: Serial = Serial(2);
-const NEWS: News = News { map_version: 7, term_jump: 8, is_crowded: true, gathers_writes: true };
+const NEWS: News =
+    News { map_version: 7, term_jump: 8, is_crowded: true, gathers_writes: true, shed_lots: 0 };
 
 tidewater_formats::pin!(Wire: |samples| {
     let mut news = Vec::new();

@@ -10,7 +10,8 @@ use tidewater_protocol::codec;
 
 use crate::*;
 
-const NEWS: News = News { map_version: 3, term_jump: 4, is_crowded: false, gathers_writes: true };
+const NEWS: News =
+    News { map_version: 3, term_jump: 4, is_crowded: false, gathers_writes: true, shed_lots: 15 };
 
 test_call! {
     /// Returns that many bytes.

@@ -27,6 +27,7 @@ mod old_regions;
 mod one_client;
 mod one_route;
 mod one_set_restored;
+mod outliers;
 mod overload;
 mod oversized_settles;
 mod paths;

@@ -1,0 +1,14 @@
+//! What a node's server thinks of it as a leader, beside the other voters. Only time depends on it.
+
+/// It counts only while every other voter is willing to lead and reaches as many learners. So at most one node of a set steps
+/// back, and never the only one that can do the work.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Fitness {
+    /// It leads its share of the groups.
+    #[default]
+    Fit,
+    /// It keeps the groups that it leads, and takes no more.
+    Strained,
+    /// It hands them all over.
+    Unfit,
+}

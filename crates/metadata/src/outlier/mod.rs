@@ -1,0 +1,136 @@
+//! Moving work off a node that is much slower than the rest of its replica set. This is *outlier detection*, by the node itself.
+//!
+//! A node on a starved host, or with cold caches, never stands still, so no voter suspects it. Its clients cannot tell either:
+//! each makes a few calls a second, and knows nothing of the other nodes. So a node measures its own [`Strain`], and while that
+//! is high it asks its peers for theirs. The `judge` decides how many clients it asks to read elsewhere, and whether it should
+//! lead. Only time depends on any of this. See journal/outliers.md.
+
+mod judge;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewater_consensus::Fitness;
+use tidewater_net::{Env, Router, Traffic};
+use tidewater_protocol::{Method, call};
+use tokio::time::{Instant, sleep};
+
+use self::judge::{Judge, PERIOD};
+use crate::node::Node;
+
+/// Fewer calls in a period say too little of a node, and are no load that is worth moving. It is 250 a second.
+const MIN_CALLS: u64 = 50;
+
+/// A deferred read has queued for 50 ms, and its caller stays away for at least as long.
+const DEFERRAL_US: u64 = 100_000;
+
+/// The timer is tried after a random time in this range, so that it falls in step with no scheduler's period.
+const TIMER_GAPS_MS: std::ops::Range<u64> = 5..25;
+
+/// No one stall counts for more. Long ones are for the voters' failure detector.
+const MAX_LATENESS: Duration = Duration::from_millis(50);
+
+/// Asks a node of the same replica set how it has fared in its last period.
+#[derive(Serialize, Deserialize)]
+struct GetStrain;
+call!(GetStrain => Strain);
+
+/// Both are means, and nothing if the node had too little to do.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+struct Strain {
+    /// How long its lookups took. All of those cost about the same, whoever makes them.
+    lookup_us: Option<u32>,
+    /// How late its timers fired, which is how long the tasks of consensus wait for a core.
+    lateness_us: Option<u32>,
+}
+
+/// What the rest of the node sees of this.
+#[derive(Default)]
+pub struct Outlier {
+    strain: Mutex<Strain>,
+    shed_lots: AtomicU8,
+}
+
+impl Outlier {
+    /// As in [`News`](tidewater_net::datagram::News).
+    pub fn shed_lots(&self) -> u8 {
+        self.shed_lots.load(Relaxed)
+    }
+}
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, async |node, _, GetStrain| Ok(*node.outlier.strain.lock()));
+}
+
+pub async fn watch(node: Arc<Node>, traffic: Arc<Traffic>) {
+    let (mut judge, mut counts, mut is_busy) = (Judge::default(), Counts::of(&traffic), false);
+    let mut fitness = Fitness::Fit;
+    loop {
+        let lateness_us = match is_busy {
+            true => Some(lateness_us(&node.env).await),
+            false => {
+                sleep(PERIOD).await;
+                None
+            }
+        };
+        let earlier = std::mem::replace(&mut counts, Counts::of(&traffic));
+        let own = Strain { lookup_us: counts.mean_lookup_us(&earlier), lateness_us };
+        *node.outlier.strain.lock() = own;
+        let peers = if judge.wants_peers(own) { ask_peers(&node).await } else { Vec::new() };
+        judge.handle_period(own, &peers, || node.lagging() > 0);
+        node.outlier.shed_lots.store(judge.shed_lots(), Relaxed);
+        if std::mem::replace(&mut fitness, judge.fitness()) != fitness {
+            tracing::info!(?fitness, ?own, ?peers, "compared with its replica set");
+            node.host.set_fitness(fitness).await;
+        }
+        // A node that has given its work away must go on looking at itself.
+        is_busy = counts.calls - earlier.calls >= MIN_CALLS || fitness != Fitness::Fit;
+    }
+}
+
+/// Takes a period.
+async fn lateness_us(env: &Env) -> u32 {
+    let (ends, mut sum, mut count) = (Instant::now() + PERIOD, Duration::ZERO, 0);
+    while count == 0 || Instant::now() < ends {
+        let gap_ms = TIMER_GAPS_MS.start + env.random() % (TIMER_GAPS_MS.end - TIMER_GAPS_MS.start);
+        let due = Instant::now() + Duration::from_millis(gap_ms);
+        tokio::time::sleep_until(due).await;
+        (sum, count) = (sum + due.elapsed().min(MAX_LATENESS), count + 1);
+    }
+    (sum / count).as_micros() as u32
+}
+
+/// A peer that does not answer has nothing to be compared with.
+async fn ask_peers(node: &Node) -> Vec<Strain> {
+    let others = node.own_set().into_iter().filter(|&it| it != node.id);
+    let ask = async |id| node.peer(id).ok()?.call_within(PERIOD, &GetStrain).await.ok();
+    join_all(others.map(ask)).await.into_iter().map(Option::unwrap_or_default).collect()
+}
+
+/// Since the node's start.
+struct Counts {
+    lookups: u64,
+    waited_us: u64,
+    /// The lookups and the writes.
+    calls: u64,
+}
+
+impl Counts {
+    fn of(traffic: &Traffic) -> Counts {
+        let (tallies, deferred) = (traffic.tallies(), traffic.port_counts().deferred);
+        let of = |method: Method| tallies.get(&(method as u8)).copied().unwrap_or_default();
+        let answered = of(Method::LookupByPath).plus(&of(Method::Lookup));
+        let lookups = answered.calls() + deferred;
+        let waited_us = answered.waited_us + deferred * DEFERRAL_US;
+        Counts { lookups, waited_us, calls: lookups + of(Method::Mutate).calls() }
+    }
+
+    fn mean_lookup_us(&self, earlier: &Counts) -> Option<u32> {
+        let (count, sum_us) = (self.lookups - earlier.lookups, self.waited_us - earlier.waited_us);
+        (count >= MIN_CALLS).then(|| (sum_us / count).try_into().unwrap_or(u32::MAX))
+    }
+}
