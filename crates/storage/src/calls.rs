@@ -17,6 +17,8 @@ use tidewater_protocol::volume::{Epoch, Geometry};
 use tidewater_protocol::{RpcError, VolumeId};
 use tokio::time::{Instant, timeout};
 
+use crate::node::DISK_TIMEOUT;
+use crate::readers::Reader;
 use crate::{Storage, Urgency};
 
 /// A read of no more pages than this is done where it arrives, if they are in memory. Copying them takes
@@ -164,7 +166,7 @@ impl Storage {
     /// Answers [`TryReadBlock`].
     pub async fn try_read(
         self: Arc<Self>,
-        _: Context,
+        context: Context,
         TryReadBlock(call): TryReadBlock,
     ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
         let bytes = call.block.span.block_bytes().min(call.pages.len() * PAGE_BYTES);
@@ -172,7 +174,7 @@ impl Storage {
             return Ok((Err(BlockServiceError::Crowded(lenders)), Bytes::new()));
         }
         // A node sends this only for a user.
-        self.read_as(Urgency::Read, call).await
+        self.read_as(Reader::of(&context), Urgency::Read, call).await
     }
 
     async fn read_behind_users(
@@ -193,11 +195,12 @@ impl Storage {
         context: Context,
         call: ReadBlock,
     ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
-        self.read_as(urgency(&context, Urgency::Read), call).await
+        self.read_as(Reader::of(&context), urgency(&context, Urgency::Read), call).await
     }
 
     async fn read_as(
         &self,
+        reader: Reader,
         urgency: Urgency,
         ReadBlock { disk, block, pages }: ReadBlock,
     ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
@@ -208,7 +211,12 @@ impl Storage {
             None if urgency == Urgency::Background => {
                 self.on_disk(disk, urgency, move |disk| disk.read_ahead(block, pages)).await
             }
-            None => self.on_disk(disk, urgency, move |disk| disk.read(block, pages)).await,
+            None => {
+                let read = self.on_disk(disk, urgency, move |disk| disk.read(block, pages));
+                let in_turn =
+                    self.readers.in_turn((disk, reader), Urgency::TURNS[urgency as usize], read);
+                timeout(DISK_TIMEOUT, in_turn).await.unwrap_or(Err(BlockServiceError::Broken))
+            }
         };
         Ok(match read {
             Ok((sums, data)) => (Ok(sums), data),

@@ -11,6 +11,7 @@ mod crowds;
 mod leftovers;
 mod node;
 mod probes;
+mod readers;
 mod suspects;
 mod unsaved;
 mod witness;

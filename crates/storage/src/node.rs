@@ -57,7 +57,7 @@ pub enum Urgency {
 
 impl Urgency {
     /// How many of each kind run on one disk at once, in the order of the kinds.
-    const TURNS: [usize; 4] = [16, 48, 8, 2];
+    pub(crate) const TURNS: [usize; 4] = [16, 48, 8, 2];
 }
 
 /// A disk that is about to be opened.
@@ -112,6 +112,7 @@ pub struct Storage {
     pub(crate) leftovers: Mutex<Orphans>,
     unsaved: Mutex<UnsavedBlocks>,
     pub(crate) crowds: Mutex<Crowds>,
+    pub(crate) readers: crate::readers::Readers,
     /// What it can testify to beyond what its disks hold.
     pub(crate) briefed: Mutex<tidewater_protocol::witness::Testimony>,
     user_calls: AtomicU64,
@@ -144,6 +145,7 @@ impl Storage {
             unsaved: Mutex::default(),
             briefed: Mutex::default(),
             crowds: Mutex::default(),
+            readers: Default::default(),
             user_calls: 0.into(),
             damaged_blocks: 0.into(),
         });

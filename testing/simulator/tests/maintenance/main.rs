@@ -9,6 +9,7 @@ mod batches;
 mod branches;
 mod copying;
 mod exact_restores;
+mod fair_disks;
 mod given_up_disks;
 mod hard_links;
 mod healing;
