@@ -28,6 +28,12 @@ const MAX_SHED_LOTS: u8 = LOTS - 1;
 /// It takes a lot back after this many good periods, so all in 9 s. Clients take up to 3 s to notice, and must not overshoot far.
 const PERIODS_PER_LOT: u32 = 3;
 
+/// It takes no group while it sheds more lots than this, nor for so many periods after it has had to shed more. So a newcomer
+/// has shown how it serves readers before it leads, and has room for the writers who then dial it. With all its readers back
+/// first, those dials brought it down in `simulated/overload.rs`.
+const MAX_SHED_LOTS_TO_LEAD: u8 = LOTS / 2;
+const STRAINED_PERIODS: u32 = 45;
+
 /// It gives up its groups after this many periods in a row: of late timers, or of slow lookups although most readers have left.
 const LATE_PERIODS_TO_YIELD: u32 = 5;
 const SLOW_PERIODS_TO_YIELD: u32 = 12;
@@ -51,6 +57,7 @@ pub struct Judge {
     slow_periods: u32,
     late_periods: u32,
     good_periods: u32,
+    strained_until: u32,
     /// The period until which it leads nothing, and how many times in a row that has begun.
     yields_until: u32,
     yields: u32,
@@ -101,6 +108,7 @@ impl Judge {
 
         if self.slow_periods >= PERIODS_TO_SHED || (is_slow && self.shed_lots > 0) {
             self.shed_lots = (self.shed_lots + LOTS_PER_PERIOD).min(MAX_SHED_LOTS);
+            self.strained_until = self.periods.saturating_add(STRAINED_PERIODS);
         } else if self.shed_lots > 0 && self.good_periods >= PERIODS_PER_LOT && !is_catching_up() {
             (self.shed_lots, self.good_periods) = (self.shed_lots - 1, 0);
         }
@@ -123,10 +131,12 @@ impl Judge {
     }
 
     pub fn fitness(&self) -> Fitness {
-        match self.shed_lots {
-            _ if self.periods < self.yields_until => Fitness::Unfit,
-            0 => Fitness::Fit,
-            _ => Fitness::Strained,
+        if self.periods < self.yields_until {
+            Fitness::Unfit
+        } else if self.periods < self.strained_until || self.shed_lots > MAX_SHED_LOTS_TO_LEAD {
+            Fitness::Strained
+        } else {
+            Fitness::Fit
         }
     }
 }
@@ -162,7 +172,7 @@ mod tests {
         let (judge, slow, well) = (&mut Judge::default(), strain(151, 1), strain(25, 1));
         assert_eq!(after(judge, 5, slow, &[well; 2]), (6, Strained));
         assert_eq!(after(judge, 17, well, &[]), (1, Strained));
-        assert_eq!(after(judge, 1, well, &[]), (0, Fit));
+        assert_eq!(after(judge, 28, well, &[]), (0, Fit));
         assert_eq!(after(judge, 12, slow, &[well; 2]), (15, Unfit));
     }
 
@@ -181,7 +191,8 @@ mod tests {
         let (judge, idle, well) = (&mut Judge::default(), Strain::default(), strain(1, 1));
         assert_eq!(after(&mut Judge::default(), 3, idle, &[idle; 2]), (0, Fit));
         (0..100).for_each(|_| judge.handle_period(idle, &[well; 2], || true));
-        assert_eq!(after(judge, 22, well, &[]), (7, Strained));
-        assert_eq!(after(judge, 21, well, &[]), (0, Fit));
+        assert_eq!(after(judge, 18, well, &[]), (9, Strained));
+        assert_eq!(after(judge, 1, well, &[]), (8, Fit));
+        assert_eq!(after(judge, 24, well, &[]), (0, Fit));
     }
 }
