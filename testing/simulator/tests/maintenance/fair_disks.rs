@@ -25,7 +25,7 @@ fn a_flood_of_reads_keeps_another_user_waiting_for_no_more_than_a_turn() {
         for number in 0..16 {
             shelf
                 .client(EAST)
-                .put(format!("/0/f{number}"), bytes.clone())
+                .put(format!("/f{number}"), bytes.clone())
                 .await
                 .map_err(violation)?;
         }
@@ -33,14 +33,14 @@ fn a_flood_of_reads_keeps_another_user_waiting_for_no_more_than_a_turn() {
         nodes.iter().for_each(|node| node.machine.set_disk_latency(DISK_MS..=DISK_MS));
         let flood = async {
             let began = Instant::now();
-            let reads = (0..3000).map(|number| flooder.get(format!("/0/f{}", number % 15)));
+            let reads = (0..3000).map(|number| flooder.get(format!("/f{}", number % 15)));
             join_all(reads).await.into_iter().for_each(|it| assert_eq!(it.unwrap(), bytes));
             began.elapsed()
         };
         let other = async {
             sleep(Duration::from_millis(300)).await;
             let began = Instant::now();
-            assert_eq!(light.get("/0/f15").await.unwrap(), bytes);
+            assert_eq!(light.get("/f15").await.unwrap(), bytes);
             began.elapsed()
         };
         let (flood, other) = join(flood, other).await;
