@@ -28,10 +28,8 @@ const MAX_SHED_LOTS: u8 = LOTS - 1;
 /// It takes a lot back after this many good periods, so all in 9 s. Clients take up to 3 s to notice, and must not overshoot far.
 const PERIODS_PER_LOT: u32 = 3;
 
-/// It takes no group while it sheds more lots than this, nor for so many periods after it has had to shed more. So a newcomer
-/// has shown how it serves readers before it leads, and has room for the writers who then dial it. With all its readers back
-/// first, those dials brought it down in `simulated/overload.rs`.
-const MAX_SHED_LOTS_TO_LEAD: u8 = LOTS / 2;
+/// It takes no group for so many periods after it has had to shed more. A newcomer waits as long again as it took to catch up, up
+/// to the same limit, since that is the sign of cold caches. Holding every newcomer back was worse (journal/outliers.md).
 const STRAINED_PERIODS: u32 = 45;
 
 /// It gives up its groups after this many periods in a row: of late timers, or of slow lookups although most readers have left.
@@ -53,10 +51,11 @@ const PERIODS_AS_NEWCOMER: u32 = 3;
 pub struct Judge {
     periods: u32,
     shed_lots: u8,
-    /// All three are of periods in a row.
+    /// All four are of periods in a row.
     slow_periods: u32,
     late_periods: u32,
     good_periods: u32,
+    lagging_periods: u32,
     strained_until: u32,
     /// The period until which it leads nothing, and how many times in a row that has begun.
     yields_until: u32,
@@ -105,11 +104,18 @@ impl Judge {
         self.late_periods = in_a_row(self.late_periods, is_late);
         self.slow_periods = in_a_row(self.slow_periods, is_slow);
         self.good_periods = in_a_row(self.good_periods, !is_slow);
+        self.lagging_periods =
+            in_a_row(self.lagging_periods, self.shed_lots > 0 && is_catching_up());
+        let doubted_until = self.periods.saturating_add(self.lagging_periods.min(STRAINED_PERIODS));
+        self.strained_until = self.strained_until.max(doubted_until);
 
         if self.slow_periods >= PERIODS_TO_SHED || (is_slow && self.shed_lots > 0) {
             self.shed_lots = (self.shed_lots + LOTS_PER_PERIOD).min(MAX_SHED_LOTS);
             self.strained_until = self.periods.saturating_add(STRAINED_PERIODS);
-        } else if self.shed_lots > 0 && self.good_periods >= PERIODS_PER_LOT && !is_catching_up() {
+        } else if self.shed_lots > 0
+            && self.good_periods >= PERIODS_PER_LOT
+            && self.lagging_periods == 0
+        {
             (self.shed_lots, self.good_periods) = (self.shed_lots - 1, 0);
         }
         if self.late_periods >= LATE_PERIODS_TO_YIELD || self.slow_periods >= SLOW_PERIODS_TO_YIELD
@@ -133,7 +139,7 @@ impl Judge {
     pub fn fitness(&self) -> Fitness {
         if self.periods < self.yields_until {
             Fitness::Unfit
-        } else if self.periods < self.strained_until || self.shed_lots > MAX_SHED_LOTS_TO_LEAD {
+        } else if self.periods < self.strained_until {
             Fitness::Strained
         } else {
             Fitness::Fit
@@ -191,8 +197,8 @@ mod tests {
         let (judge, idle, well) = (&mut Judge::default(), Strain::default(), strain(1, 1));
         assert_eq!(after(&mut Judge::default(), 3, idle, &[idle; 2]), (0, Fit));
         (0..100).for_each(|_| judge.handle_period(idle, &[well; 2], || true));
-        assert_eq!(after(judge, 18, well, &[]), (9, Strained));
-        assert_eq!(after(judge, 1, well, &[]), (8, Fit));
-        assert_eq!(after(judge, 24, well, &[]), (0, Fit));
+        assert_eq!(after(judge, 22, well, &[]), (7, Strained));
+        assert_eq!(after(judge, 23, well, &[]), (0, Fit));
+        assert_eq!(after(&mut Judge::default(), 3, idle, &[well; 2]), (14, Fit));
     }
 }

@@ -121,7 +121,7 @@ fn nothing_moves_while_all_voters_are_starved() {
 }
 
 #[test]
-fn a_voter_that_returns_to_a_busy_set_gets_its_readers_by_degrees_and_then_its_groups() {
+fn a_voter_that_returns_to_a_busy_set_gets_its_readers_by_degrees() {
     beside_a_crowd(async |cluster, node| {
         let usual = share_of(cluster, node).await;
         node.machine.stop(Death::Kill);
@@ -130,7 +130,6 @@ fn a_voter_that_returns_to_a_busy_set_gets_its_readers_by_degrees_and_then_its_g
         sleep(3000 * MS).await;
         let share = share_of(cluster, node).await;
         assert!(share < usual * 2 / 3, "{share}% of the lookups, and usually {usual}%");
-        assert_ne!(coordinator(cluster).await, node.id);
         sleep(10_000 * MS).await;
         let share = share_of(cluster, node).await;
         assert!(share > usual * 3 / 4, "{share}% of the lookups, and usually {usual}%");
