@@ -161,6 +161,7 @@ impl MetadataServer {
         let inherited = node.inherit_open_files(&*store)?;
 
         let mut router = Router::new();
+        node.traffic.get_or_init(|| router.traffic());
         router.guard(epoch_gate::EpochGate::new(&node));
         router.announce(node.news.subscribe());
         node.host.routes(&mut router);

@@ -81,6 +81,8 @@ pub struct Node {
     pub seals: Seals,
     pub pace: Pace,
     pub gate: WriteGate,
+    /// Of its server, once that is being set up.
+    pub traffic: std::sync::OnceLock<Arc<tidewater_net::Traffic>>,
     pub outlier: crate::outlier::Outlier,
     pub hedge_debts: crate::writes::HedgeDebts,
     pub uptime: UnloggedUptime,
@@ -168,6 +170,7 @@ impl Node {
             seals: Seals::default(),
             pace: Pace::default(),
             gate: WriteGate::default(),
+            traffic: Default::default(),
             outlier: Default::default(),
             hedge_debts: Default::default(),
             uptime: UnloggedUptime::default(),

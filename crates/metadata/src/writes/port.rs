@@ -9,6 +9,10 @@ use tokio::time::Instant;
 use crate::node::Node;
 use crate::pace::{FORWARDING_SLACK, next_long_round};
 
+/// A voter with so many clients takes their occasional writes however few those are. Each would otherwise dial its leader, and after
+/// an election all within seconds, which cost more than passing the writes on. A guess. See journal/outliers.md.
+const MANY_CLIENTS: usize = 256;
+
 pub struct Rounds(pub Arc<Node>);
 
 impl WriteRounds for Rounds {
@@ -26,10 +30,14 @@ pub fn news(node: &Node) -> News {
     News {
         map_version: node.map.read().version,
         term_jump: node.host.term_jump(),
-        gathers_writes: node.pace.has_had_crowd(),
+        gathers_writes: node.pace.has_had_crowd() || (node.is_primary() && has_many_clients(node)),
         shed_lots: node.outlier.shed_lots(),
         ..News::default()
     }
+}
+
+fn has_many_clients(node: &Node) -> bool {
+    node.traffic.get().is_some_and(|it| it.tickets() >= MANY_CLIENTS)
 }
 
 /// When writes must leave this node to be with their leaders just before a round.

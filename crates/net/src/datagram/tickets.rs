@@ -113,12 +113,14 @@ impl Tickets {
         router: &mut Router,
         port_for: impl Fn(&Role) -> Option<u16> + Send + Sync + 'static,
     ) {
+        let traffic = router.traffic();
         router.on(self, move |tickets, context, GetTicket { dialed_port }| {
             let direct = context.line.origin().filter(|origin| origin.own_port == dialed_port);
             let way = direct.zip(port_for(&context.role));
             let grant = way.and_then(|(origin, port)| {
                 tickets.issue(&context.role, origin, port, context.line.clone())
             });
+            traffic.set_tickets(tickets.table.read().by_id.len());
             std::future::ready(Ok(grant))
         });
     }

@@ -4,6 +4,7 @@
 //! answers together. It counts those into its thread's own tallies, so no cache line is shared.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ pub struct Traffic {
     /// By the method's number. Only whoever adds them up ever contends for a lock.
     tallies: ThreadLocal<Mutex<Vec<Tally>>>,
     port: ThreadLocal<Mutex<PortCounts>>,
+    tickets: AtomicUsize,
 }
 
 /// A call that has arrived.
@@ -49,7 +51,8 @@ impl Answered {
 
 impl Default for Traffic {
     fn default() -> Traffic {
-        Traffic { started: Instant::now(), tallies: ThreadLocal::new(), port: ThreadLocal::new() }
+        let (tallies, port, tickets) = Default::default();
+        Traffic { started: Instant::now(), tallies, port, tickets }
     }
 }
 
@@ -75,6 +78,15 @@ impl Traffic {
     /// What the read port has done so far.
     pub fn port_counts(&self) -> PortCounts {
         self.port.iter().map(|thread| *thread.lock()).fold(PortCounts::default(), PortCounts::plus)
+    }
+
+    /// How many callers had tickets for datagrams, when one last asked for a ticket.
+    pub fn tickets(&self) -> usize {
+        self.tickets.load(Relaxed)
+    }
+
+    pub(crate) fn set_tickets(&self, count: usize) {
+        self.tickets.store(count, Relaxed);
     }
 
     pub(crate) fn count_at_port(&self, more: PortCounts) {
