@@ -25,6 +25,7 @@
 
 mod absences;
 mod ancestry;
+mod backup;
 mod busiest;
 mod census;
 mod data_disk;
@@ -177,6 +178,7 @@ impl MetadataServer {
             successors::routes,
             present::routes,
             inspect::routes,
+            backup::routes,
             primary::routes,
             writes::routes,
             gate::routes,
