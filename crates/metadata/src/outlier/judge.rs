@@ -36,6 +36,9 @@ const STRAINED_PERIODS: u32 = 45;
 const LATE_PERIODS_TO_YIELD: u32 = 5;
 const SLOW_PERIODS_TO_YIELD: u32 = 12;
 
+/// But not to peers whose own timers are later than this. In a flood all are, and a hand-over only adds to it. A guess.
+const MAX_SUCCESSOR_LATENESS_US: u32 = 5_000;
+
 /// It then leads nothing for 10 s, and twice as long after each relapse, up to 160 s. Guesses: a hand-over costs each write
 /// from afar a round trip.
 const YIELD_PERIODS: u32 = 50;
@@ -118,7 +121,10 @@ impl Judge {
         {
             (self.shed_lots, self.good_periods) = (self.shed_lots - 1, 0);
         }
-        if self.late_periods >= LATE_PERIODS_TO_YIELD || self.slow_periods >= SLOW_PERIODS_TO_YIELD
+        let have_time = lateness.iter().flatten().filter(|&&it| it <= MAX_SUCCESSOR_LATENESS_US);
+        if (self.late_periods >= LATE_PERIODS_TO_YIELD
+            || self.slow_periods >= SLOW_PERIODS_TO_YIELD)
+            && is_most(have_time.count(), peers.len())
         {
             self.yield_groups();
         }
@@ -171,6 +177,7 @@ mod tests {
         }
         assert_eq!(after(&mut Judge::default(), 2, slow, &[well; 2]), (0, Fit));
         assert_eq!(after(&mut Judge::default(), 100, strain(4, 2), &[strain(0, 0); 2]), (0, Fit));
+        assert_eq!(after(&mut Judge::default(), 100, slow, &[strain(25, 6); 2]), (15, Strained));
     }
 
     #[test]
