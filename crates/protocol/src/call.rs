@@ -171,7 +171,7 @@ methods! {
     215 HoldHistory: Meta,
     124 FindListSerials: Meta,
     216 ShortOfRoom: Meta,
-    163 GetStrain: Meta,
+    149 GetStrain: Meta,
 
     // Quotas.
     205 GetRoom: Reader,
