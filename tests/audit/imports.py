@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pieces
+from exports import Mirror
 from rig import BINARY
 from rounds import Round, need, story
 
@@ -25,6 +26,7 @@ def plant(r: Round, top: Path) -> list[Path]:
         file.parent.mkdir(exist_ok=True)
         write(r, file)
     os.setxattr(files[5], "user.label", b"kept")
+    os.link(files[3], top / "d/twin")
     (top / "a/link").symlink_to("../d")
     for directory, mode in ("a", 0o750), ("a/b", 0o1777), ("d", 0o555):
         os.chown(top / directory, 1001, 1002)
@@ -34,7 +36,7 @@ def plant(r: Round, top: Path) -> list[Path]:
 
 @story
 def imported(r: Round) -> None:
-    """An import is killed twice and then runs to its end. The source changes, and it runs once more. The copy is compared after each run."""
+    """An import is killed twice and then runs to its end. The source changes, and it runs once more. The copy is compared after each run, and exported."""
     witness, (command,) = r.set_up(), r.commands(None)
 
     def run(local: str, is_killed_at: str | None = None) -> bool:
@@ -57,10 +59,12 @@ def imported(r: Round) -> None:
         return call["end"] == "ok"
 
     need(command.sync())
-    with tempfile.TemporaryDirectory() as local:
-        files = plant(r, Path(local))
+    with tempfile.TemporaryDirectory() as local, tempfile.TemporaryDirectory() as place:
+        files, mirror = plant(r, Path(local)), Mirror(r, command, witness, Path(place))
         run(local, r.random.choice(["tree/a", "tree/f0"])), run(local, r.random.choice(["tree/a/f1", "tree/a/b/f2"]))
         if any(run(local) or time.sleep(5) for _ in range(6)):
+            mirror.update(witness.sys("survey", local))
             write(r, files[0]), files[1].chmod(0o604), write(r, Path(local, "d/new"))
-            run(local)
+            if run(local):
+                mirror.update(witness.sys("survey", local))
     time.sleep(4)
