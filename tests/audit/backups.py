@@ -1,6 +1,7 @@
 """A small cluster is backed up while all regions write and nodes are killed. Then it is purged and destroyed, and the backup is read."""
 
 import os
+import re
 import shutil
 import subprocess
 import threading
@@ -111,12 +112,32 @@ def damage(n: Nemesis, vault: Path, whole: dict[str, list[str]], *flags: str) ->
         n.record.saw("damaged-backup-misleads", "B5", code=code, wrong=wrong, missing=missing, **facts)
 
 
+def narrow_file_is_named(n: Nemesis) -> None:
+    """The north stops keeping erased blocks, so a file that a policy keeps only there is the one that a backup cannot protect."""
+    file, name = n.cluster.dir / "nodes/north-storage-1.toml", "north-storage-1"
+    text = file.read_text()
+    file.write_text(re.sub(r"(?m)^keep_erased.*", "", text))
+    n.kill(name), n.start(name)
+    paths = [f"/t/a0/of-{region}" for region in REGIONS]
+    for region, path in zip(REGIONS, paths):
+        saved(n, path, region, 5000)
+    done = n.cluster.attempt("backup", "create", n.cluster.root / "partial", "--timeout", "10s")
+    named = [path for path in paths if path.encode() in done.stdout + done.stderr]
+    n.record.saw("backup-names-other-files", "B3", value=[done.returncode, named], due=[1, paths[-1:]])
+    n.cluster.run("rm", *paths)
+    file.write_text(text)
+    n.kill(name), n.start(name)
+
+
 def drill(world: Any) -> None:
     t0 = now()
     with small_cluster(world, "--storage-nodes", 3, "--shards", 8, "--keep-erased", "1h", "--retention", "5s") as n:
         cluster, vault = n.cluster, n.cluster.root / "vault"
         cluster.run("mkdir", "-p", *(f"/t/{place}{number}" for place in "ab" for number in range(DIRECTORIES)))
+        for number in range(DIRECTORIES):
+            cluster.run("policy", "set", f"/t/a{number}", "--regions", "none")
         mounts = {region: cluster.mount(region, "--spool", cluster.root) for region in REGIONS}
+        narrow_file_is_named(n)
         still = plant(n, mounts)
         publishers = [Publisher(mounts[region], region, size) for region in REGIONS for size in (100, 5000)]
         if not (steps := create(n, vault, publishers)):

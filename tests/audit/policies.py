@@ -227,7 +227,8 @@ def narrow_regions(world: Any) -> None:
         all(survives(n, "J3", "narrow-file-unreadable", at, *file) for at in REGIONS for file in files.items())
         for region in REGIONS:
             others = [name for name in n.named(role="storage") if n.nodes[name]["region"] != region]
-            n.kill(*others)
+            own = n.named(role="storage", region=region)
+            n.kill(*others, *own), n.start(*own)  # which forget the spans that they have fetched for readers
             for path in [path for path in files if region in holders[path]]:
                 survives(n, "J3", "holder-cannot-serve-alone", region, path, files[path], 30)
             absent = n.random.choice([path for path in files if region not in holders[path]])
