@@ -50,11 +50,13 @@ A file that a client has saved also has an inode of 19 bytes, which a preloaded 
 ## What went wrong
 
 - The first version let a disk count if it had been heard within three heartbeats, to spare a small backup the wait for one. The simulator killed every keeper just before a backup, and a file there passed as protected. Now a disk counts only if it has been heard since the run began.
+- The model test lost a span on one seed, by its own fault. It had destroyed three disks within 1.3 s, since it took the end of a new disk's first check for the end of a repair, and it let files be purged between the repairs.
+  Listing the span's blocks before and after each step showed that. The second half is the design's real limit: failures add up once a block is only kept.
 - The first run of the benchmark gave 76 bytes a file. Its tree had no layouts: the script had failed to add the lengths to the workload.
 
 ## What the tests catch
 
-Each of these was taken out in turn, and a test then failed: the versions that have ended since the instant, the search of all nodes, the sync of a kept block before its erasure, and the digest's check of a block that replaces a kept one.
+Each of these was taken out in turn, and a test then failed: the versions that have ended since the instant, the version of a name whose history fills a page, the search of all nodes, the sync of a kept block before its erasure, and the digest's check of a block that replaces a kept one.
 
 ## What is left
 

@@ -231,3 +231,25 @@ fn kept_blocks_fill_a_region_and_no_command_drops_them_unasked() {
         ended.code == Some(1)
     });
 }
+
+#[test]
+fn a_file_that_a_policy_keeps_out_of_the_keeping_region_is_named_and_one_from_afar_comes_back() {
+    let shape = "--regions 2 --meta-nodes 1 --storage-nodes 3 --shards 2 --rtt 2";
+    let cluster = Cluster::up(&format!("{shape} --keep-erased 1h"));
+    let config = cluster.local("tw/nodes/east-storage-1.toml");
+    let text = fs::read_to_string(&config).unwrap();
+    fs::write(&config, text.replace("keep_erased = \"1h\"\n", "")).unwrap();
+    cluster.ok("dev stop tw east-storage-1");
+    cluster.start("east-storage-1");
+    cluster.ok("mkdir /scratch");
+    cluster.ok("policy set /scratch --regions none");
+    cluster.put("/scratch/east", noise(1, 5000));
+    cluster.put("--region west /scratch/west", noise(2, 5000));
+    let ended = cluster.run("--timeout 10s backup create vault");
+    let said = String::from_utf8(ended.stdout).unwrap();
+    assert!(ended.code == Some(1) && said.starts_with("not protected: /scratch/east: "), "{said}");
+    assert_eq!(said.lines().count(), 1, "{said}");
+    cluster.ok("backup get vault /scratch --to got");
+    assert_eq!(fs::read(cluster.local("got/east")).unwrap(), noise(1, 5000));
+    assert_eq!(fs::read(cluster.local("got/west")).unwrap(), noise(2, 5000));
+}

@@ -264,15 +264,18 @@ fn a_backup_under_load_gives_back_its_instant_after_all_is_purged_and_moved_and_
         for top in ["", "/.snapshots/s0", "/.snapshots/s1"] {
             expected.append(&mut tree_of_cluster(&past, top).await.map_err(violation)?);
         }
-        drop(held);
 
         // Three disks are replaced, so some spans are not found where the backup has them.
         let keepers = shelf.nodes(WEST);
         for node in &keepers[..3] {
             shelf.destroy(node);
             node.start();
+            // Until the registry misses the old disk, the new one can look like a repair that has come and gone.
+            pass_s(3).await;
             shelf.until_repaired(WEST).await?;
         }
+        // Kept blocks are not repaired, so no file of the instant may be purged sooner.
+        drop(held);
         erase_everything(shelf).await?;
         stop_metadata(shelf);
         keepers.iter().for_each(|node| node.machine.stop(Death::PowerCut));
