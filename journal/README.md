@@ -20,6 +20,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [giving-up-an-upload](giving-up-an-upload.md): how a refused upload gives its room back
 - [audit-of-the-refusals](audit-of-the-refusals.md): how each refusal is checked for its truth, and a second reading of the changed tests
 - [bound-attributes](bound-attributes.md): attributes that belong to one version's bytes, with nothing of S3 in a shard
+- [fixed-for-0.3.0](fixed-for-0.3.0.md): each symptom that the release ends, and what the fixes cost
 
 ## The main job at the user's size
 
@@ -49,6 +50,19 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [mount-wait-for-primary](mount-wait-for-primary.md): waiting out an outage
 - [mount-replace](mount-replace.md): replacing a mount under its jobs
 - [watching-and-finding](watching-and-finding.md): a cursor that outlives promotions, and an index that only large directories pay for
+- [longer-rounds](longer-rounds.md): rounds of up to 2 ms, the profile of a read, and five ideas that gained nothing
+- [cold-reads](cold-reads.md): why an aged cluster took 5.5 requests a call
+- [stalls-that-grow](stalls-that-grow.md): why 200 ms became seconds
+- [outliers](outliers.md): a node that is slow without halting
+- [the-first-set](the-first-set.md): fewer shards beside the coordinator
+
+## Policies and backups
+
+- [policy-regions](policy-regions.md): who holds a record, and widening it
+- [policy-expiry](policy-expiry.md): a removal that no move or change of policy can be overtaken by
+- [keeping-erased-blocks](keeping-erased-blocks.md): batches that only uptime ends
+- [backups](backups.md): one instant of all shards, and reading it with no metadata node
+- [export](export.md): one writer of local trees
 
 ## Metadata
 
