@@ -122,7 +122,9 @@ impl Layer {
 
     /// The records of all changes, in key order.
     pub fn all(&self) -> Vec<RecordId> {
-        self.records.prefetch_all();
+        if !crate::is_off(256) {
+            self.records.prefetch_all();
+        }
         let mut all = Vec::with_capacity(self.orders.iter().map(Order::len).sum());
         self.orders.iter().for_each(|order| all.extend(order.range(&self.records, &[], None)));
         all

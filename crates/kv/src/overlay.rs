@@ -192,7 +192,11 @@ impl State for Overlay {
     }
 
     fn note_absent(&mut self, key: &[u8]) {
-        self.below.note_absent(key);
+        static OLD: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("NO_ABSENT").is_ok());
+        if !*OLD {
+            self.below.note_absent(key);
+        }
     }
 
     fn has_rows(&self, key: &[u8], rows: usize) -> bool {

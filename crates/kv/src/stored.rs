@@ -214,7 +214,9 @@ impl Stored {
             if let (Some(&tag), Some(_)) = (key.first(), value) {
                 self.tables.note(tag, true);
             }
-            if key.first().is_some_and(|&tag| !self.tables.may_be_cached(tag)) {
+            if !crate::is_off(2048)
+                && key.first().is_some_and(|&tag| !self.tables.may_be_cached(tag))
+            {
                 continue;
             }
             let place = place_of(self.owner, key);

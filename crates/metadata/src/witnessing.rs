@@ -138,7 +138,9 @@ impl Told {
         committed: impl Iterator<Item = (GroupId, Entry)>,
     ) -> Testimony {
         // After a longer gap the witness may have restarted, with no call failing.
-        if !self.last.take().is_some_and(|(node, at)| node == witness && at.elapsed() < TIMEOUT) {
+        if tidewater_kv::is_off(1024)
+            || !self.last.take().is_some_and(|(node, at)| node == witness && at.elapsed() < TIMEOUT)
+        {
             self.groups.clear();
         }
         let news = committed.filter(|(group, entry)| self.groups.get(group) != Some(entry));
