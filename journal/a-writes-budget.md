@@ -11,7 +11,7 @@ At 279,000 calls a second the metadata nodes took 35 µs a call, of which the re
 These are perf's stacks of `b0b17178`, without LTO, in three regions on six cores of a Xeon virtual machine whose other cores were compiling. The load was the main job with thirty times its writes, and files of the workload's sizes, on tmpfs.
 Each column is one profile of 8 to 10 s. Figures are µs a write, summed over nine replicas, without the read ports. **Two runs of one build differ by up to 13%.**
 
-| | 6,000 clients, 2,560 writes a second | 15,000 clients, 3,120 a second, 20 s later in the run |
+| | 6,000 clients, 2,560 writes a second | 15,000 clients, 3,120 a second, after 20 s of load |
 |---|---|---|
 | Decoding commands | 23 | 27 |
 | Rehearsing | 86 | 103 |
@@ -29,12 +29,12 @@ Each column is one profile of 8 to 10 s. Figures are µs a write, summed over ni
 | Of the first five rows, in cold batches | 124 | 149 |
 
 No function has 6% by itself. In the second column, heartbeats and ticks were 11 µs before the turns that follow them, seals 17, encoding and decoding envelopes 23, and the allocator 72.
-On the storage nodes system calls were 126, handshakes 27, and copying between regions 66 before its transport. A run of 90 s, with its load starved of cores, showed no term that grows with time but compaction.
+On the storage nodes system calls were 126, handshakes 27, and the maintenance worker 66 before its transport. A run of 90 s, with its load starved of cores, showed no term that grows with time but compaction.
 
 ## The limit
 
-A replica takes about 18 µs for a write in full batches ([applying.md](applying.md)), so nine take 160, and [the packets of a round](write-port.md#the-limit) about 30. A publish's bytes take about 350 ([the write's floor](cost-of-a-write.md) and the storage nodes' own pages), which is 135 for the average write.
-That estimate is **about 330 µs, and we are 4.5 to 5 times above it**. The distance lies in a dozen terms, so halving the cost takes a design that cuts several at once.
+A replica takes about 18 µs for a write in full batches ([applying.md](applying.md)), so nine take 160, and [the packets of a round](write-port.md#the-limit) about 30. A publish takes the storage nodes [about 500](small-publishes.md), which is 190 for the average write.
+That estimate is **about 380 µs, and we are at four times that**. The distance lies in a dozen terms, so halving the cost takes a design that cuts several at once.
 
 ## What was changed
 
@@ -90,7 +90,7 @@ The tests also expect leaders to be spread. It should be tried on separate machi
 
 ## Wrong guesses
 
-- *That first touches of new directories were most of the cold batches.* They were about a quarter. We take the rest for the entries of a busy shard that follow a cold one, and for `rmdir`s and moves of directories, which are never rehearsed in full. That was not counted.
+- *That first touches of new directories were most of the cold batches.* They were under a third. We take the rest for the entries of a busy shard that follow a cold one, and for `rmdir`s and moves of directories, which are never rehearsed in full. That was not counted.
 - *That the witness cost 25 µs.* That was in `f1cd14a7`. It was 10 by now.
 - *That some term grows in a long run,* since the guided build's writes took 4.2 cores in 8 s and 6.2 in two minutes. We found only the store, at a fifth of the metadata nodes' time.
 
