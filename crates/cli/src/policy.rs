@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
-use tidewater_client::{Client, FsError, Governed, Policies};
+use tidewater_client::{Client, FsError, Governed, Id, Policies};
 use tidewater_protocol::policy::{self, DirPolicy, Expiry, InForce, PolicyChange, RegionSet};
-use tidewater_protocol::{ClusterMap, Name, Time};
+use tidewater_protocol::{ClusterMap, DirId, Name, Time};
 
 use crate::exit::Exit;
 use crate::options::Options;
@@ -187,6 +187,9 @@ impl Policy {
             Action::Set { path, regions, expire_after: expiry } => {
                 let client = options.writer().await?;
                 let regions = regions.map(|it| parse_regions(&client.map(), &it)).transpose()?;
+                if matches!(expiry, Some(Expiry::After(_))) {
+                    spare_gateways(&client, &path).await.with_context(|| named(&path))?;
+                }
                 let set = PolicyChange::Set(policy::Policy { regions, expiry });
                 change(&client, &path, set).await.with_context(|| named(&path))
             }
@@ -200,6 +203,16 @@ impl Policy {
             }
         }
     }
+}
+
+/// The S3 gateways keep their keys and uploads in files below the root.
+async fn spare_gateways(client: &Client, path: &Path) -> Result<()> {
+    // The change itself says what is wrong with the path.
+    let is_top = client.stat(path).await.is_ok_and(|it| it.id == Id::Directory(DirId::ROOT));
+    if is_top && client.user().is_root() {
+        tidewater_s3::spare_from_expiry(client).await?;
+    }
+    Ok(())
 }
 
 async fn change(client: &Client, path: &Path, change: PolicyChange) -> Result<()> {

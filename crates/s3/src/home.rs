@@ -1,6 +1,7 @@
 //! The directories in which all gateways keep what they share.
 
-use tidewater_client::{Change, Client, FsError, Result};
+use tidewater_client::{Change, Client, FsError, Policies, Result};
+use tidewater_protocol::policy::{Expiry, Policy, PolicyChange};
 
 const HOME: &str = "/.s3";
 pub const KEYS: &str = "/.s3/keys";
@@ -12,6 +13,18 @@ const MODES: [(&str, u16); 3] = [(HOME, 0o755), (KEYS, 0o1777), (UPLOADS, 0o700)
 /// A view that follows no symbolic link, wherever on a path it is.
 pub fn without_links(client: &Client) -> Client {
     client.without_links_in_last(usize::MAX)
+}
+
+/// Gives these directories the expiry `never`, unless they have one of their own. Root calls this before it gives `/` an
+/// expiry, which would remove every key.
+pub async fn spare_from_expiry(client: &Client) -> Result<()> {
+    prepare(client).await?;
+    let policies = || Policies::of(client);
+    if policies().above(HOME).await?.last().is_some_and(|it| it.own.expiry.is_some()) {
+        return Ok(());
+    }
+    let never = Policy { regions: None, expiry: Some(Expiry::Never) };
+    policies().change(HOME, PolicyChange::Set(never)).await.map(drop)
 }
 
 /// Makes those that are missing. A user may have been first to make them, so root takes them over, and removes a file in their place.
