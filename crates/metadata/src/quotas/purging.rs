@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_namespace::Shard;
 use tidewater_namespace::shard::usage::{self, Candidate, Candidates, PURGE_BATCH, UsageStep};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::quota::{PurgeCursor, PurgeHistory, PurgeKind, PurgeProgress, PurgeScope};
@@ -138,7 +139,8 @@ async fn list(node: &Node, call: &PurgeHistory) -> Result<Page, RpcError> {
     for _ in 0..BATCHES_PER_CALL {
         let Some(from) = next.take_if(|_| chosen.len() < VERSIONS_PER_CALL) else { break };
         let batch;
-        (batch, next) = node.read(call.shard, |_, state, _| choose(state, call, from))?;
+        (batch, next) =
+            node.read(call.shard, |shard, state, _| choose(shard, state, call, from))?;
         chosen.extend(batch);
         tokio::task::yield_now().await;
     }
@@ -146,7 +148,12 @@ async fn list(node: &Node, call: &PurgeHistory) -> Result<Page, RpcError> {
 }
 
 /// Reads a batch, and gives the versions to purge and where to go on.
-fn choose(state: &dyn State, call: &PurgeHistory, mut from: PurgeCursor) -> Result<Page, KvError> {
+fn choose(
+    shard: &Shard,
+    state: &dyn State,
+    call: &PurgeHistory,
+    mut from: PurgeCursor,
+) -> Result<Page, KvError> {
     let start_of = |at| PurgeCursor { at: Some(at), ..PurgeCursor::default() };
     let mut histories = usage::histories(state, call.owner, from.at);
     for skipped in 0.. {
@@ -168,7 +175,12 @@ fn choose(state: &dyn State, call: &PurgeHistory, mut from: PurgeCursor) -> Resu
         }
         let batch = match call.kind {
             PurgeKind::Unfinished => usage::unfinished_candidates(state, dir, from.after.clone())?,
-            _ => usage::past_candidates(state, dir, from.after.clone())?,
+            _ => usage::past_candidates(
+                state,
+                shard.files().unretired().collect(),
+                dir,
+                from.after.clone(),
+            )?,
         };
         let (chosen, next) = choose_among(batch, call, uid, from);
         return Ok((chosen, next.or(histories.next().transpose()?.map(|it| start_of(it.0)))));

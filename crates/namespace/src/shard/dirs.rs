@@ -5,7 +5,6 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::{Added, Since};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::permissions::changed_times;
-use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::Change;
 use tidewater_protocol::{
@@ -216,12 +215,8 @@ fn swap(
         _ => None,
     };
     // The rules have given the new entry all that the directory wants.
-    let wants_one_region = match (old.as_ref().map(|it| &it.entry), &entry, replaced_by) {
-        (Some(Entry::File(old)), Some(Entry::File(new)), Some(_)) => {
-            let old_is_single =
-                old.wanted_regions().count() < 2 || planted::is(Bug::ReleaseForOneCopy);
-            new.regions.filter(|it| old_is_single && it.count() < 2).map(|it| it.map(drop))
-        }
+    let replacement_regions = match &entry {
+        Some(Entry::File(new)) if replaced_by.is_some() => new.regions,
         _ => None,
     };
     // The end of a stream comes after its close, when `tar` may be reading the file, and would report a change.
@@ -246,7 +241,7 @@ fn swap(
         bulk: None,
         shared_bytes,
         successors: None,
-        wants_one_region,
+        replacement_regions,
     };
     let ended = history::add_entry(state, dir, time, key.1, &past)?;
     usage::count(state, dir, &[listed, ended])?;

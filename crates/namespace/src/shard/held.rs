@@ -112,7 +112,7 @@ impl Shard {
                 since,
                 owns,
                 waits_for: past.awaits(),
-                demand: past.demand(),
+                demand: past.demand(self.files.unretired().collect()),
             })
         };
         HELD.scan(state, &(), &from.map(key)).take(HeldVersion::BATCH).map(describe).collect()

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::inspect::Row;
-use tidewater_protocol::policy::Demand;
+use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::policy::{Demand, RegionSet};
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::{Emptied, Found, Listed};
 use tidewater_protocol::successors::FileSuccessor;
@@ -74,15 +75,21 @@ pub struct Past {
     /// Where its file went on, unless that was by a move, or by a restore of this very version under its name.
     #[serde(default, with = "tidewater_protocol::codec::Added::<5503>")]
     pub successors: Option<Since<1, Vec<FileSuccessor>>>,
-    /// Set if it was replaced, and neither it nor its replacement wanted a second region then.
+    /// The regions that its replacement wanted then, if that was made under a policy.
     #[serde(default, with = "tidewater_protocol::codec::Added::<4586>")]
-    pub wants_one_region: Option<Since<2, ()>>,
+    pub replacement_regions: Option<Since<2, RegionSet>>,
 }
 
 impl Past {
-    /// Where its replacement must be before it is let go.
-    pub fn demand(&self) -> Demand {
-        if self.wants_one_region.is_some() { Demand::TwoIfWanted } else { Demand::Two }
+    /// Where its replacement must be before it is let go. Only `unretired` regions count, since no other will ever get a copy.
+    pub fn demand(&self, unretired: RegionSet) -> Demand {
+        let is_single = |regions: RegionSet| (regions & unretired).count() < 2;
+        let was_single = planted::is(Bug::ReleaseForOneCopy)
+            || matches!(&self.found.entry, Entry::File(it) if is_single(it.wanted_regions()));
+        match self.replacement_regions {
+            Some(regions) if was_single && is_single(*regions) => Demand::TwoIfWanted,
+            _ => Demand::Two,
+        }
     }
 
     /// What it is held for when its retention ends.

@@ -98,7 +98,8 @@ impl Files {
         Ok(holders)
     }
 
-    fn unretired(&self) -> impl Iterator<Item = RegionId> {
+    /// The regions that this shard has not logged as retired.
+    pub fn unretired(&self) -> impl Iterator<Item = RegionId> {
         self.all_regions().filter(|&region| !self.is_retired(region))
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
-use tidewater_protocol::policy::Demand;
+use tidewater_protocol::policy::{Demand, RegionSet};
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{DirId, Entry, File, FileId, Name, Time};
 
@@ -103,6 +103,7 @@ pub fn histories(
 /// A batch of the ended versions in `dir`, by name and then by time.
 pub fn past_candidates(
     state: &dyn State,
+    unretired: RegionSet,
     dir: DirId,
     after: Option<(Name, Time)>,
 ) -> Result<Candidates, KvError> {
@@ -112,7 +113,11 @@ pub fn past_candidates(
         last = (count == PURGE_BATCH).then(|| (name.clone(), until));
         if let (Entry::File(file), Ending::Removed) = (&past.found.entry, &past.ending) {
             let it = Candidate::of(Removed { dir, name, until }, file, Item::of_past(&past));
-            found.push(Candidate { replaced_by: past.replaced_by, demand: past.demand(), ..it });
+            found.push(Candidate {
+                replaced_by: past.replaced_by,
+                demand: past.demand(unretired),
+                ..it
+            });
         }
     }
     Ok((found, last))
