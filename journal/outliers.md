@@ -47,7 +47,33 @@ and so all its old clients were pardoned, and read over TLS, where replies carry
 | Groups after all readers, 9 s on | 19 | 33% |
 | Groups after half of the readers | 14 | 91% |
 
-The collapse comes with the hand-back each time, so we take it for the writers' dials to the new leader. Waiting only moved it to where the node had less room. It was there before, and is still not mended:
-an occasional writer should go through the node that it has a connection to, also where too few write for the [write port](write-port.md).
-Commits 40e6cd97 and 465b704c have the two that lost.
+The collapse comes with the hand-back each time, and waiting only moved it. Commits 40e6cd97 and 465b704c have the two that lost.
+
+**We took that collapse for the writers' dials to the new leader, and that was at most half right.** A voter with 256 clients now takes their occasional writes, however few those are, so nobody dials a leader.
+The test of 4,000 clients had been collapsing by itself, 30 s or more after its fault, with this page's changes switched off as well. It served every call in every second on both seeds that we then ran.
+But the test of 1,000 still collapses at the hand-back on three seeds of three, and recovers in about 8 s as before.
+
+**Groups went to peers that were starved too.** Beside a flood of large reads that filled the cores, 173 groups changed their leader. We did not trace that, but it is twice one voter's share.
+A node now hands over only to peers whose timers are at most 5 ms late. That guard has a unit test, and was not measured.
+
+**The busiest leader of a bulk load took itself for starved.** During a benchmark's set-up on one core its timers were 43 ms late, and its peers' 3 to 4. It handed over, and 3 s later so did the next.
+A timer cannot tell a host's load from the node's own. So timers are now compared only with peers that serve readers, whose load is even. A thread that only sleeps could tell the two apart, but the simulator has none.
+
+## Measured
+
+`--fault starve` for 8 s, with 8,000 clients at 29,400 a second on 4 + 4 cores of a busy machine. One run each, and the newer build has other changes too.
+
+| | b0b17178 | Now |
+|---|---|---|
+| Voter: groups that moved | 0 | 87, in the second second |
+| The longest wait in each of the first two seconds, ms | 702, 439 | 818, 849 |
+| In each of the other six, where 130 to 150 is usual | 298 to 551 | 155 to 184 |
+
+[With 40,000 clients](troubles-at-full-size.md) only the first second was rough, for a voter and for a learner. The slow start has been seen only in the simulator and with stores in memory, and not with cold caches. Nor has any of this run on separate machines.
+
+## What stands in the way
+
+- A second of late timers must pass before the groups move, and the writes of that second miss their bound.
+- A client leaves only for a node where it has a ticket, and gets the second 5 to 15 s after its start.
+- A voter that is slow only as a leader, with prompt timers and quick lookups, keeps its groups. So does a starved one in a set that has no readers.
 

@@ -22,4 +22,6 @@
 
 **Given up.** `load_alone_gets_no_write_refused_or_left_unknown` leaves 1,950 of 2,000 writes unknown. Its machines take in 100 packets a second, from 200 clients, and drop the rest. A client that has sent a request and hears nothing can only wait, or say that it does not know. Waiting was tried in 0f0a7cec, "Try waiting ten minutes for a write's outcome under load". With one minute or with ten, 1,860 writes still failed, and a timeout would mean nothing. The packets are dropped before any server sees them, so no admission control reaches them.
 
+**With 40,000 clients it is still there.** Three times the capacity of four cores, for 10 s, left 44,933 writes unknown and got 1,879 refused. Another user's flood failed 1,771 calls of a light user. [The figures and the suspects](../troubles-at-full-size.md#floods).
+
 **Tests.** `a_client_that_is_starved_of_time_calls_no_write_refused`, `writes_are_served_while_a_flood_of_reads_times_out` and `a_flood_of_writes_is_told_to_retry_and_fails_no_write_of_another_user` in `simulated/floods.rs`; the tests in `metadata/src/gate.rs`.

@@ -90,8 +90,9 @@ impl Judge {
         peers: &[Strain],
         is_catching_up: impl FnOnce() -> bool,
     ) {
+        // Only readers load all nodes alike. In a bulk load the busiest leader is late from its own work, which would move with it.
         let (lookups, lateness): (Vec<_>, Vec<_>) =
-            peers.iter().map(|it| (it.lookup_us, it.lateness_us)).unzip();
+            peers.iter().map(|it| (it.lookup_us, it.lookup_us.and(it.lateness_us))).unzip();
         // A slow start. Its caches are cold, and a full share of the readers would bury its disk.
         if self.periods < PERIODS_AS_NEWCOMER
             && own.lookup_us.is_none()
@@ -178,6 +179,12 @@ mod tests {
         assert_eq!(after(&mut Judge::default(), 2, slow, &[well; 2]), (0, Fit));
         assert_eq!(after(&mut Judge::default(), 100, strain(4, 2), &[strain(0, 0); 2]), (0, Fit));
         assert_eq!(after(&mut Judge::default(), 100, slow, &[strain(25, 6); 2]), (15, Strained));
+    }
+
+    #[test]
+    fn the_busiest_leader_of_a_bulk_load_keeps_its_groups() {
+        let [busy, peer] = [40, 1].map(|ms| Strain { lookup_us: None, ..strain(0, ms) });
+        assert_eq!(after(&mut Judge::default(), 100, busy, &[peer; 2]), (0, Fit));
     }
 
     #[test]
