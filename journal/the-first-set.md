@@ -32,4 +32,4 @@ By chance the set also had the busiest shard. `bench run` stocks one shared dire
 
 In the first run one storage node took 9.7 s for a write, and kept its share. A client leaves a node that stands still, and remembers that for 3 s. But each of 40,000 publishes once in 4 s, so none learns.
 Now a disk says in its heartbeat that it is *slow*, for 5 s after a user's write has taken 500 ms. The registry leaves its volumes out of a sample if eight others remain.
-A client keeps a sample for 30 s, so the load leaves over that time. With 16 nodes only one volume of 10+4 in eight does without a given node, and next to none without two. Only the registry's part has a test.
+A client keeps a sample for 30 s, so the load leaves over that time. With 16 nodes only one volume of 10+4 in eight does without a given node, and next to none without two.

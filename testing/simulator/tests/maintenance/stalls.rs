@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use tidewater_client::Client;
 use tidewater_protocol::RegionId;
 use tidewater_simulator::check::Violation;
-use tidewater_simulator::sim::Death;
+use tidewater_simulator::sim::{Death, Machine};
 use tokio::time::Instant;
 
 use crate::shelf::{contents, violation};
@@ -76,4 +76,27 @@ fn nor_does_a_dead_one() {
             Ok(())
         });
     }
+}
+
+/// The node answers probes at once, and each client saves too seldom to learn anything.
+#[test]
+fn once_a_write_has_waited_for_a_slow_disk_new_writers_are_kept_from_it() {
+    check(0..1, shape(1, 8), async |shelf| {
+        let slow_saves = async |round| {
+            let save = async |(number, client): (usize, Client)| {
+                let began = Instant::now();
+                client.put(format!("/{round}-{number}"), vec![1; 8000]).await.map_err(violation)?;
+                Ok::<_, Violation>(usize::from(began.elapsed() > BOUND))
+            };
+            let newcomers = clients(shelf, EAST).await?.into_iter().skip(1).enumerate();
+            Ok::<usize, Violation>(try_join_all(newcomers.map(save)).await?.into_iter().sum())
+        };
+        let machine = shelf.world.pick(&shelf.nodes(EAST)).machine;
+        machine.set_disk_latency(600..=600);
+        assert!(slow_saves(0).await? > 0);
+        pass_s(2).await;
+        assert_eq!(slow_saves(1).await?, 0);
+        machine.set_disk_latency(Machine::DISK_LATENCY_MS);
+        Ok(())
+    });
 }
