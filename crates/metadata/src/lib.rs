@@ -68,6 +68,7 @@ mod revocations;
 mod rival;
 mod routing;
 mod seals;
+mod shared_question;
 mod slices;
 mod snapshots;
 mod status;

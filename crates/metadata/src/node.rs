@@ -37,6 +37,7 @@ use crate::reads::IndexFiller;
 use crate::reserve::Reserve;
 use crate::routing::Leaders;
 use crate::seals::Seals;
+use crate::shared_question::SharedQuestion;
 use crate::tide::{MarkPolls, StoredMark, Tide};
 use crate::tokens::TokenKeys;
 use crate::transactions::Requests;
@@ -81,6 +82,8 @@ pub struct Node {
     pub seals: Seals,
     pub pace: Pace,
     pub gate: WriteGate,
+    /// The time of the coordinator's last decision.
+    pub decisions: SharedQuestion<Result<Time, RpcError>>,
     pub hedge_debts: crate::writes::HedgeDebts,
     pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
@@ -167,6 +170,7 @@ impl Node {
             seals: Seals::default(),
             pace: Pace::default(),
             gate: WriteGate::default(),
+            decisions: SharedQuestion::default(),
             hedge_debts: Default::default(),
             uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),

@@ -108,18 +108,22 @@ impl Node {
 
     /// Waits until this node's clock is past every decision that the coordinator has answered.
     pub async fn pass_decisions(&self) -> Result<(), RpcError> {
+        let time = self.decisions.ask(self.time_of_decisions()).await;
+        // The write that waits for this has not been logged, whatever became of the question.
+        self.wait_for_clock(time.map_err(|_| RpcError::Behind)?).await
+    }
+
+    async fn time_of_decisions(&self) -> Result<Time, RpcError> {
         let map = self.map();
         let voters = map.replicas(GroupId::Coordinator, self.primary);
         // This node may well be one, and a call to itself would cost two packets.
         let own = within(TIMEOUT, RpcError::Behind, self.confirmed_time(GroupId::Coordinator));
         let own = if voters.contains(&self.id) { own.await } else { Err(RpcError::NotHere) };
         let others = Vec::from_iter(voters.iter().copied().filter(|&it| it != self.id));
-        let time = match own {
+        match own {
             Ok(time) => Ok(time),
             Err(_) => self.call_any(&others, &LogTime(vec![GroupId::Coordinator])).await,
-        };
-        // The write that waits for this has not been logged, whatever became of the question.
-        self.wait_for_clock(time.map_err(|_| RpcError::Behind)?).await
+        }
     }
 
     async fn confirmed_time(&self, group: GroupId) -> Result<Time, RpcError> {
