@@ -18,9 +18,10 @@
 //!    `registry` with its `census`, `racks`, `map` and `stored_map`, `dates`, `founding`, `vouch`, `divergence`, and `reconcile`
 //!    with its `pass` and `erased`.
 //! 6. For operators: `status`, `data_disk`, `vitals`, `busiest`, `inspect` and `recount`.
-//! 7. `snapshots` and `quotas`, which have types of their own.
+//! 7. `snapshots`, `quotas` and `policies`, which have types of their own.
 //! 8. `transition` to another primary region, and the `epoch_gate` that keeps epochs apart.
 //! 9. The format `levels`, which let servers of two releases work together.
+//! 10. An `outlier`, which is much slower than its replica set, gives its work away.
 
 mod absences;
 mod ancestry;
@@ -49,10 +50,12 @@ mod machine;
 mod map;
 mod node;
 mod open_files;
+mod outlier;
 mod outlook;
 mod pace;
 mod pass;
 mod paths;
+mod policies;
 mod present;
 mod primary;
 mod primary_lease;
@@ -161,6 +164,7 @@ impl MetadataServer {
         let inherited = node.inherit_open_files(&*store)?;
 
         let mut router = Router::new();
+        node.traffic.get_or_init(|| router.traffic());
         router.guard(epoch_gate::EpochGate::new(&node));
         router.announce(node.news.subscribe());
         node.host.routes(&mut router);
@@ -197,6 +201,7 @@ impl MetadataServer {
             racks::routes,
             status::routes,
             vitals::routes,
+            outlier::routes,
             busiest::routes,
             vouch::routes,
             transition::routes,
@@ -207,6 +212,7 @@ impl MetadataServer {
         let outlook = outlook::Lookout::new(&node, &mut router);
         let mut tasks = vec![
             env.spawn_owned(outlook.run()),
+            env.spawn_owned(outlier::watch(node.clone(), router.traffic())),
             env.spawn_owned(node.clone().follow_registry(stored_map.clone(), config.contacts)),
             env.spawn_owned(node.clone().store_maps(store.clone())),
             env.spawn_owned(node.clone().keep_calendar()),
@@ -227,6 +233,7 @@ impl MetadataServer {
         }
         tasks.extend(snapshots::start(&node, &mut router, config.limits.cache_bytes / 8));
         tasks.extend(quotas::start(&node, &mut router));
+        tasks.extend(policies::start(&node, &mut router));
         if node.is_primary() {
             seals::routes(&node, &mut router);
             succession::routes(&node, &mut router);

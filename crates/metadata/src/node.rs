@@ -84,6 +84,9 @@ pub struct Node {
     pub gate: WriteGate,
     /// The time of the coordinator's last decision.
     pub decisions: SharedQuestion<Result<Time, RpcError>>,
+    /// Of its server, once that is being set up.
+    pub traffic: std::sync::OnceLock<Arc<tidewater_net::Traffic>>,
+    pub outlier: crate::outlier::Outlier,
     pub hedge_debts: crate::writes::HedgeDebts,
     pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
@@ -171,6 +174,8 @@ impl Node {
             pace: Pace::default(),
             gate: WriteGate::default(),
             decisions: SharedQuestion::default(),
+            traffic: Default::default(),
+            outlier: Default::default(),
             hedge_debts: Default::default(),
             uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),

@@ -23,14 +23,20 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
-    async fn hello(self: Arc<Self>, _: Context, hello: Hello) -> Result<Welcome, RpcError> {
-        let (map, groups) = (self.map(), self.shards.groups());
-        let leaders = groups.filter_map(|group| Some((group, self.host.leader(group)?))).collect();
+    /// As in a [`Welcome`].
+    pub fn lagging(&self) -> u32 {
+        let map = self.map();
         let lags = |&group: &_| {
             !self.host.keeps_up(group) && map.replicas(group, self.region).contains(&self.id)
         };
+        self.shards.groups().filter(lags).count() as u32
+    }
+
+    async fn hello(self: Arc<Self>, _: Context, hello: Hello) -> Result<Welcome, RpcError> {
+        let (map, groups) = (self.map(), self.shards.groups());
+        let leaders = groups.filter_map(|group| Some((group, self.host.leader(group)?))).collect();
         Ok(Welcome {
-            lagging: self.shards.groups().filter(lags).count() as u32,
+            lagging: self.lagging(),
             map: (map.version > hello.map_version).then(|| (*map).clone()),
             clock: self.read_clock()?,
             mark: self.tide.borrow().mark(),
@@ -46,13 +52,14 @@ impl Node {
         disk.is_stalled |= statuses.iter().any(|status| status.is_disk_hung);
         let replicas = statuses.into_iter().filter_map(|status| {
             let (mut oldest_intent, mut oldest_copy, mut lost_files) = (None, None, 0);
-            let (mut broken_files, mut is_being_mended) = (0, false);
+            let (mut broken_files, mut is_being_mended, mut policy_work) = (0, false, None);
             let work = self.host.read(status.group, |machine, state, _| match &machine.kind {
                 Kind::Shard(shard) => {
                     oldest_intent = shard.oldest_intent();
                     lost_files = shard.files().lost_files(self.region);
                     broken_files = shard.files().broken();
                     is_being_mended = shard.is_being_mended(state).unwrap_or(true);
+                    policy_work = shard.policies().work(state).ok()?;
                     let uncopied = shard.files().uncopied(state, self.region).ok()?;
                     if !uncopied.is_empty() {
                         oldest_copy =
@@ -84,6 +91,7 @@ impl Node {
                 lost_files,
                 broken_files,
                 is_being_mended,
+                policy_work,
             })
         });
         let replicas = replicas.collect();

@@ -12,6 +12,7 @@ mod kept;
 mod leftovers;
 mod node;
 mod probes;
+mod readers;
 mod suspects;
 mod unsaved;
 mod witness;
