@@ -140,7 +140,7 @@ async fn change(world: &World, client: &Client) -> tidewater_client::Result<()> 
                 (0..4100, Part::Kept),
                 (4100..4200, Part::New),
                 (4200..size, Part::Kept),
-                (size..size + 9000, Part::Hole),
+                (size..size + (256 << 10), Part::Hole),
             ];
             for range in writer.patch(Some(&found), &parts).await? {
                 writer.write(noise(world, (range.end - range.start) as usize)).await?;
@@ -237,6 +237,7 @@ fn a_backup_under_load_gives_back_its_instant_after_all_is_purged_and_moved_and_
         }
         // The instant must outlast the interruption, and the reads that the backup is compared with.
         let held = east.snapshot().await.map_err(violation)?;
+        rewrite_often(east, world, "/1/s7").await;
         let is_over = Cell::new(false);
         let load = async |region| {
             while !is_over.get() {
@@ -263,15 +264,18 @@ fn a_backup_under_load_gives_back_its_instant_after_all_is_purged_and_moved_and_
         for top in ["", "/.snapshots/s0", "/.snapshots/s1"] {
             expected.append(&mut tree_of_cluster(&past, top).await.map_err(violation)?);
         }
-        drop(held);
 
         // Three disks are replaced, so some spans are not found where the backup has them.
         let keepers = shelf.nodes(WEST);
         for node in &keepers[..3] {
             shelf.destroy(node);
             node.start();
+            // Until the registry misses the old disk, the new one can look like a repair that has come and gone.
+            pass_s(3).await;
             shelf.until_repaired(WEST).await?;
         }
+        // Kept blocks are not repaired, so no file of the instant may be purged sooner.
+        drop(held);
         erase_everything(shelf).await?;
         stop_metadata(shelf);
         keepers.iter().for_each(|node| node.machine.stop(Death::PowerCut));
