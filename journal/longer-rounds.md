@@ -49,3 +49,37 @@ We had expected more of huge pages. A miss of the TLB takes 38 ns on that machin
 - **In the client: one queue of timers, fewer readings of the clock, raw system calls, a second pass of prefetching.** The profile gives each 0.2 to 0.5 µs, and they would add a path beside the common one.
   **So the aim of 12 µs is missed.** It needs the call without its futures and without tokio, which is a second client.
 - **A listing** takes the port about 14 µs of kernel for its train, which is 0.7 for a call of the mix. The load decodes and checks every entry.
+
+## At full size
+
+32 AMD EPYC cores of a virtual machine, 40,000 clients, `--scale 0.5`, thin LTO and no guided build, 8 s after 5 of warm-up, in turn. The new code is `d26012e1` with idle switches. It also has the day's changes to applying, which do not touch the ports. No answer was wrong.
+
+| 260,000 a second | `b0b17178` | New |
+|---|---|---|
+| Bounds missed, of 33 | 33, 33, 0 | 0, 5, 0 |
+| `stat`, median, ms | 15.9, 8.5, 2.7 | 3.3, 3.5, 3.2 |
+| `stat`, slowest 1%, ms | 906, 100, 5.8 | 6.4, 9.1, 6.3 |
+| The ports, µs a call | 22.1, 20.5, 17.5 | 16.4, 17.0, 15.6 |
+| The metadata nodes' other threads | 23.4, 24.8, 21.4 | 19.6, 20.0, 18.6 |
+| Storage nodes | 12.4, 12.5, 11.2 | 11.4, 11.6, 10.7 |
+| The load | 51.9, 43.6, 29.9 | 32.7, 34.3, 30.2 |
+
+The old code's first two runs had fallen behind, which makes every call dearer. So only the third pair compares like with like: **the ports gained 11%, for half a millisecond of the median.**
+
+| One run each, new code | Served | Bounds missed | µs a call: ports; load | Idle cores: servers; load |
+|---|---|---|---|---|
+| 300,000 for 35 s, `--scale 0.3`, with switches flipped | 279,000, and 159 calls failed | 33 | 22.6; 57.0 | 0.3; 0.0 |
+| 380,000 | 300,000, and 16 failed | 33 | 21.8; 53.3 | 0.2; 0.0 |
+| 220,000 with `--voters 5 --users --hot-file 0.5 --scale 0.2` | all | 13; the slowest 1% of `stat` took 11 ms | 19.1; 38.8 | 1.1; 7.3 |
+
+Five voters, a user's credential and a hot file together show no cliff: their 15 metadata nodes take 53 µs a call. The run at 300,000 was meant to time each change by itself, and was behind throughout, so rounds never gathered and it shows nothing about them.
+
+A lone lookup took 66 and 101 µs in the primary, against 102 and 68, and 95 and 99 elsewhere, against 98 and 95. Those are medians of 1 s, in turn, on eight Xeon cores.
+
+## What stands in the way
+
+**500,000 is missed.** The servers take 45 µs a call where it allows 32, and 29 of those are for writes and bytes.
+
+**And a cluster that has fallen behind stays there.** A call then costs the load 53 to 57 µs in place of 32, and the ports 22 in place of 16, so both are full at a rate that they could otherwise nearly hold.
+A reply that says "crowded" leaves the [cached route](a-light-client.md) for the retry loop, and a port that is behind copies each packet into its backlog and shares that among threads. We take those for the causes, but did not profile that state.
+It is the next thing to work on: it decides how near to full cores a long run can go.

@@ -47,3 +47,4 @@ At `b0b17178`, with 220,000 a second offered to three cores, 157,000 were served
 ## What stands in the way
 
 A stall of 200 ms still makes some calls wait five times as long. The load generator is itself up to 370 ms late meanwhile, since a late call costs it hedges, pings and the retry loop.
+At full size, with both changes, a cluster near its peak that had fallen behind still [did not catch up](longer-rounds.md#what-stands-in-the-way).
