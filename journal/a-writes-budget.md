@@ -1,6 +1,6 @@
 # What a write costs the servers, cause by cause
 
-**The aim was to halve it. The changes here take off a few percent, so that is missed.** The one large gain that we found, [one leader for all groups](#one-leader-for-all-groups), is measured and not taken.
+**The aim was to halve it. It fell by about an eighth, together with other changes of the same hour, so that is missed.** The one large gain that we found, [one leader for all groups](#one-leader-for-all-groups), is measured and not taken.
 
 ## The problem
 
@@ -71,6 +71,24 @@ A key in the order takes 32 bytes for 24. Names that share their first 19 bytes 
 
 **Why a noted absence is safe.** The cache may claim that a row is absent whenever the machine would find none. If the store still has it, a layer hides it, and the flush of that layer corrects the cache. The claim for a directory rests on its id being new, as its account already did.
 The model test of the tree asserts each claim, and the overlay's makes them at every stage of a flush. That model test also applies steps without their votes, and compares the states.
+
+## At full size
+
+`scripts/bench-crowd --scale 0.5` with 40,000 clients, at 260,000 calls a second for 8 s, on 32 EPYC cores with thin LTO and no profile. `b0b17178` and `d26012e1` took turns. The later one also has changes to the reads and the clients. No answer was wrong.
+
+| µs a call | Before | After |
+|---|---|---|
+| Metadata nodes, without their ports | 23.4, 24.8, **21.4** | 19.6, 20.0, **18.6** |
+| Storage nodes | 12.4, 12.5, **11.2** | 11.4, 11.6, **10.7** |
+| Bounds missed | 33, 33, 0 | 0, 5, 0 |
+
+Only the third pair has both builds keeping their bounds. There the metadata nodes gain **13%**, the storage nodes 4%, and a write goes from 2,500 µs to 2,250.
+
+Four changes could be switched off within a run: the votes, the prefetching, the witness and the flush's tables. That gave 22.8 µs without them and 22.3 with. The run had collapsed at 300,000 a second, so this is weak, and **no gain of any one of them is shown**.
+In the same run, a driver that applies every batch itself took 19.1, and the ports 0.9 more. That is worth a run with cores to spare. It was not taken, since one thread would then bound a node's writes.
+
+**26,000 writes a second were not carried.** `--regions 1 --writes 10 --rates 200000`, with 20,000 clients and a tenth of the tree, served 170,873 calls a second, and 14,836 calls failed. Each voter took 3.6 to 3.8 cores, and under one core was idle among the servers' and among the load's.
+So that run does not say whether the driver or the coordinator is a limit. In the small profiles a voter's driver takes about 21 µs a write without applying, and the coordinator's task about 70 a transaction. At the user's rates that would be 0.55 and 0.4 of a core.
 
 ## One leader for all groups
 
