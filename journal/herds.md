@@ -44,6 +44,20 @@ These two were measured only with unoptimised builds, on 8 cores, and with fewer
 | the second asks as a reader does | 2.55, 1.04 | 2.14 |
 | and waits while a herd does | 1.29, 1.14, 1.57 | 1.12, 1.11 |
 
-**The target is still missed**, and the full gate was not run again. What is left is no second copy, but parts of one. We suppose those are blocks asked for again after the pause, and did not trace them.
+**The target was still missed**, and the full gate was not run again. What is left is no second copy, but parts of one. We suppose those are blocks asked for again after the pause, and did not trace them.
 The count is of all that the east's storage nodes send, so heartbeats and handshakes are in it. For 10 MB they were at most 0.04, which would be 0.2 for 2 MB.
 With so few readers the busiest node sent 2.1 to 2.3 and 4.0 to 4.6 times the mean, since the first 32 MiB are always the courier's.
+
+## The cause: mends
+
+That guess was wrong too. With 500 readers on 32 cores, a release build of b0b17178 crossed 1.9, 2.6 and 2.7 times for 40 MB, and 1.07, 1.07 and 2.3 for 2 MB.
+A log of each block that a node asked for then showed that the couriers had each span cross exactly once. The rest were whole spans, fetched by disks that [mended a block which had just arrived](bugs/4570-a-herd-had-disks-fetch-its-span-again.md).
+We had changed the couriers twice by reading, and the log took one run.
+
+| 300 readers of 40 MB, on 8 cores of a Xeon, without LTO | Before | After |
+|---|---|---|
+| Times that it crossed | 1.96, 2.25 | **1.016, 1.020** |
+| The busiest node over the mean | 2.2, 1.7 | 2.1, 2.0 |
+
+**With 500 readers it is not shown.** The only runs had those 8 cores shared with two suites of the simulator, on a machine that was short of memory. There 40 MB took 43 s and crossed **8.8** times, and a second run was cut off, unfinished, after roughly a minute.
+2 MB crossed 1.11 times, and the busiest node sent 3.4 times the mean. We did not trace that. A node that starves for long counts as silent, and nobody borrows from such a courier, which is the first thing to look at.

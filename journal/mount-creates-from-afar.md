@@ -33,4 +33,4 @@ A bare name has no such lookup, nor has a directory that `--cache` keeps. `O_EXC
 | With the lost lease, optimised | 48.5, 48.8, 49.2 |
 | As it is, **unoptimised** | 45.3, 50.1, 53.7 |
 
-One process of that last build takes 121 to 130 ms for each open. An optimised build of it was not measured. By the two trips it should come near 70.
+One process of that last build takes 121 to 130 ms for each open. A release build makes [62 to 66](mount-default-speed.md#release-builds-on-32-cores), of the 73 that two trips allow.

@@ -47,4 +47,20 @@ On 8 cores the cores are the limit. `scripts/time-mount --only streams`, three r
 | four | 1,224; 1,353; 1,105 | 4.2 + 3.4; 3.8 + 3.0; 3.3 + 2.7 |
 
 One stream is already a pipeline of coding, encryption and sending that keeps 5.5 to 6.2 cores busy, at about 5.7 ms a MiB, and the writers need some too. So 8 cores carry 1,400 MiB/s at most, and twice one stream would need 12.
-A short profile of the mount showed TLS, copies and fresh pages at the top, and no lock. **The goal of twice one stream is missed here, and was not tried on more cores.** There the next suspects are the mount's 8 runtime threads and its 256 MiB for bytes on their way.
+A short profile of the mount showed TLS, copies and fresh pages at the top, and no lock. **The goal of twice one stream is missed here.**
+
+## Release builds on 32 cores
+
+b0b17178 and ec2acdd3 in turn, on an EPYC whose host took much of the CPU away. That hurts calls which wake many threads most, so the first three rows say little.
+
+| Three runs | ec2acdd3 | b0b17178 | Ratio in each run | Goal |
+|---|---|---|---|---|
+| The main job, 16 threads, `--scale 0.4`, calls a second | 1,640; 1,169; 1,155 | 3,165; 1,151; 1,515 | 1.93, 0.98, 1.31 | 1.25 |
+| with `--cache 1s` | | 9,672; 14,163; 8,849 | 5.9, 12.1, 7.7 | 10 |
+| The mount's µs for a call of the default | 3,327; 4,289; 4,042 | 2,049; 3,960; 3,168 | | |
+| One stream, MiB/s | 342, 506, 552 | 567, 560, 560 | | |
+| Four streams | 473, 862, 839 | 977, 988, 1,117 | 1.72, 1.76, 1.99 of one | 2 |
+| Files a second from 100 ms away | 8.9, 8.9, 9.0 | 61.9, 65.7, 64.5 | | 50 |
+
+Four streams kept 11 to 12 cores busy. They stop where `put` does, which points to the client's bytes on their way, and led to [coding a span on four threads](the-byte-path.md#a-long-span-is-coded-on-four-threads). They were not measured again.
+The runs of `--cache-all`, and of `ls -l` and a quiet node under `--cache`, gave nothing: the first had set up its files through the read-only mount, and the others met our time limit.

@@ -83,3 +83,33 @@ Three runs each, in turn with b20ce29f, which has the capped relay and none of t
 - The forecast is late for large files, since the backlog counts a file until its last span is there.
 - Small files take turns with large ones, but among themselves the oldest go first. And a node has at most 2,048 files under way, so that many large ones still hold up the rest.
 - The relay's queue drops nothing. A link whose queue holds under 8 ms shows loss and no delay, and there only TCP limits the rate, as it did before. No real link was tried.
+
+## A second look at large files
+
+Release builds of b0b17178 on 12 cores of an EPYC used 0.82, 0.82 and 0.65 of the link, and the slowest 1% of writes took 238, 251 and 531 ms. The host took much of the CPU away. A record of the bytes over time, on the Xeon, showed where the 13 s go:
+
+| | Seconds |
+|---|---|
+| In the steady state the couriers get 47 MB/s of 50. Up to 1 MB/s is the logs' and other traffic | 3.9 |
+| Each piece's checksums, and the other framing | 1.3 |
+| The start: waking, and an overshoot after which the link is half empty | 2.7 |
+| The end: the last couriers grow into the room that the others leave | 3.4 |
+| Storing the last span, logging that, and the next `status` | about 1.5 |
+
+The target allows 10.6. We gave the model a finite backlog, of 180 spans that fall on 14 nodes at random, and probes that vary by 3 ms. These are means of six or eight seeds, over the whole drain:
+
+| Rule | Used | Slowest 1% of the queue, ms |
+|---|---|---|
+| As it was | 0.928 | 67 |
+| Growth that doubles every second round once six were quiet | 0.908 | 115 |
+| A node's share grows with its backlog, so that all end together | 0.931 to 0.933 | 38 to 44 |
+| Only a cut of 5% in place of 8 | 0.926 | 72 |
+| Only growth of at most 20% a round in place of 30 | 0.918 | 38 |
+| Only no further cut while the queue is draining | 0.935 | 56 |
+| The last three together | 0.942 | 38 |
+
+Faster growth loses, since each overshoot costs more than it gained. The last row broke two of the model's bounds: 57 ms for a round trip of 300, and 130 ms while readers read.
+**What was built** has a cut of 6%, and spares only the backlog the further cuts. It keeps all those bounds.
+
+**On real processes no gain is shown, and the target is still missed.** One run used 0.817, with writes at 248 ms, on 8 cores of a machine at a load of over 100. With a backlog of 20 s and those cores shared, it used 0.66 and 0.62, and the old rule 0.62 in between.
+Not built: a read without checksums for the link, which the source would check, since the courier checks the span's digest anyway. That is the 1.3 s.

@@ -50,6 +50,9 @@ The first design, in commit dc90bfaa, had 65,536 counters that applying raised, 
 
 **The aim of a tenth of a core is missed in that build**, and a release build was not measured. By reading, what is left is the renewals: each minute a watcher makes two new polls and one look, which is 500 calls a second in all.
 
+One run of an optimised build without LTO, on 8 cores of the busy Xeon, had 0.25 cores above the idle servers' 0.11, so the aim is missed there too. A watcher heard after 0.3 ms, and the slowest 1% after 4.0.
+`du -s` took 0.26 to 0.29 s, `find --type f` 0.21 to 0.25, and `find --older` 0.23 to 0.31.
+
 ## `find`
 
 It shares `du`'s walk, which now holds a page where it held a directory's whole listing, and reads a directory's next page only after the subdirectories on the last.
