@@ -61,3 +61,4 @@ We had changed the couriers twice by reading, and the log took one run.
 
 **With 500 readers it is not shown.** The only runs had those 8 cores shared with two suites of the simulator, on a machine that was short of memory. There 40 MB took 43 s and crossed **8.8** times, and a second run was cut off, unfinished, after roughly a minute.
 2 MB crossed 1.11 times, and the busiest node sent 3.4 times the mean. We did not trace that. A node that starves for long counts as silent, and nobody borrows from such a courier, which is the first thing to look at.
+A third run, with one such suite beside it, took 58 s and crossed 7.4 times. Its logs have repairs that look for successors, so the registry had begun to give starved nodes up.
