@@ -47,13 +47,27 @@ The servers have four cores. We took 90,000 a second for their capacity, **witho
 The flood's goodput in thousands, each second from its start: 19, **0, 5, 10**, 24, 44, 72, 56, 70, 99. It stayed near 100 for another 12 s, and then sank to 30, which is the base load of two regions. A call took 4.4 requests, and cost the load 434 µs.
 So there are two collapses, of the whole cluster at the onset and of one region for good. With 10,000 clients on two cores, and 132,000 a second, there was neither: 49,000 were served, at 1.17 requests a call.
 
-Nor did the primary alone collapse with the same 10,000 clients for each core, on one core: it served 32,000 a second at 1.04 requests a call, and no call failed. So **we could not bring the collapse to a machine where we can profile it, and its cause is not known.**
-What we would look at first, by reading:
+Nor did the primary alone collapse with the same 10,000 clients for each core, on one core: it served 32,000 a second at 1.04 requests a call, and no call failed.
 
-1. **The onset.** Eighteen port threads share four cores with some hundred others. A client that hears nothing for 100 ms pings over TLS, and after 300 ms it may dial its third node. 40,000 handshakes are 10 core-seconds, or 2.5 s of all four cores.
-2. **The region that stays down.** A node that is over 4,096 entries behind turns readers away, so that they find another. If the ports starve applying on all three, each read goes round the set, which would fit the 4.4 requests.
+**The cause is not established.** The nearest that we came was three regions on one core, with 9,000 clients and 63,000 calls a second, on a busy machine. Nodes then took over 2 s to give their metrics, which ended the run, so it has no timeline. Its profile of 3 s at the onset:
 
-`--requests`, and a profile by thread at the onset, would tell. No change was made blind: an earlier one that helped at a small size [failed at the full one](queueing-a-flood.md).
+| Share of the core | |
+|---|---|
+| The nine read ports | 26% |
+| Tokio's threads | 70%, mostly TCP, TLS records and sessions, with hardly a handler |
+| Consensus, by its own symbols | 1.5% |
+| The curves and rustls | 6%. The whole machine accepted 818 connections meanwhile |
+
+We had guessed at 40,000 handshakes, by clients that dial their third node. That profile speaks against it. By our reading it is **pings**, which no metric counts:
+
+1. Each of some 33 threads was always ready and had 3% of the core. So a port can be silent for 100 ms from the scheduler alone.
+2. A read that has heard nothing for that long has its node pinged over TLS, up to five times a second (`net/src/link/datagrams.rs`). Word of a crowd stops that only while it is fresh.
+3. Pongs are made on the threads of consensus. So applying falls behind, reads wait longer, and more clients ping.
+4. A node that is over 4,096 entries behind turns readers away. If all three of a set are, each read goes round the set. That would fit the 4.4 requests and the region that stayed down, and no measurement shows it.
+
+What to try, in this order: count pings; ping for a late datagram only once the port has been silent for 700 ms; and turn no reader away for lag unless a peer has less.
+None was tried, since it could not have been run at full size, and an earlier change that helped at a small size [failed at the full one](queueing-a-flood.md). Later pings were also tried there, on links that are short of packets, and gained nothing.
+Nodes with machines of their own have no step 1, so they should need a larger flood. That has not been run.
 
 ## A disk's readers take turns
 
