@@ -1,6 +1,6 @@
 # Keeping a file in only some regions
 
-Reasoning and simulation.
+Reasoning and simulation. Only the last section is measured.
 
 ## The problem
 
@@ -70,3 +70,11 @@ The one bug that the tests found, 4580, came from a scenario that was written fo
 
 Its entries and records have the bytes that they had, and it reads no new row: each shard keeps in memory whether a policy has ever reached it.
 A courier makes one more call in its region for each span that a reader is first to ask for, and `sync --contents PATH` one for each directory.
+
+The example `applying` replays the main job's writes on the real machines and store. Built without LTO and run in turn on eight cores of a busy machine, it took these µs to apply a write:
+
+| d26012e1, before | 1142454d, with policies |
+|---|---|
+| 21.1, 18.0, 18.2, 21.7 | 20.6, 17.9, 19.1, 17.3 |
+
+The difference is within the noise, and the digest of the whole store is the same. The main job was not run end to end for this change alone.
