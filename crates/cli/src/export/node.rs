@@ -19,6 +19,9 @@ use crate::transfer::attributes::Attributes;
 
 const NS_PER_S: i64 = 1_000_000_000;
 
+/// A new entry inherits one from its directory's default ACL. It would give its users the rights of the entry's group.
+const ACCESS_ACL: &str = "system.posix_acl_access";
+
 /// A local file, link or directory.
 pub struct Node(pub File);
 
@@ -92,12 +95,13 @@ impl Node {
         Ok(rustix::fs::utimensat(CWD, &path, &times, AtFlags::empty())?)
     }
 
-    /// The names in `user.*` that are missing, left over or of another value.
+    /// The names in `user.*` that are missing, left over or of another value, and its ACL, which no original has.
     fn wrong_xattrs(&self, wanted: &Attributes) -> io::Result<Vec<OsString>> {
         let path = self.path();
+        let is_managed = |it: &OsString| it.as_bytes().starts_with(b"user.") || it == ACCESS_ACL;
         let found = match xattr::list_deref(&path) {
             Err(error) if error.kind() == ErrorKind::Unsupported => Vec::new(),
-            names => names?.filter(|it| it.as_bytes().starts_with(b"user.")).collect(),
+            names => names?.filter(is_managed).collect(),
         };
         let left_over = found.into_iter().filter(|it| wanted.xattrs.get(it.as_bytes()).is_none());
         let differing = wanted.xattrs.names().filter(|name| {
