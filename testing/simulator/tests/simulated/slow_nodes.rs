@@ -133,3 +133,26 @@ fn a_hedge_to_a_node_that_is_behind_does_not_take_its_client_back_in_time() {
         Ok(())
     });
 }
+
+#[test]
+fn a_leader_that_refused_a_dial_while_it_restarted_is_dialled_again_once_it_is_named() {
+    check(0..8, Shape::default(), async |cluster| {
+        let (caller, nodes) = (cluster.caller(EAST).await?, cluster.nodes(EAST, NodeKind::Meta));
+        caller.must("put /file 1").await?;
+        for first_back in 0..nodes.len() {
+            nodes.iter().for_each(|node| node.machine.stop(Death::Kill));
+            let restart = async {
+                // The client finds all of them down, and then keeps to the first that is back.
+                for (node, wait) in nodes.iter().cycle().skip(first_back).zip([50, 300, 0]) {
+                    sleep(wait * MS).await;
+                    node.start();
+                }
+            };
+            let began = Instant::now();
+            join(restart, caller.must("put --replace /file 2")).await.1?;
+            assert!(began.elapsed() < 1250 * MS, "the write took {:?}", began.elapsed());
+            cluster.until_at_rest().await?;
+        }
+        Ok(())
+    });
+}
