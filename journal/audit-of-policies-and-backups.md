@@ -43,7 +43,7 @@ One thing is true and may surprise. An output that stays open and quiet for long
 
 ## The runs
 
-Each was `--duration 4m`, on a new seed, once, with debug assertions, on 24 cores that builds and other tests used too.
+Each but the narrowed one was `--duration 4m`. All were on new seeds, once, with debug assertions, on 24 cores that builds and other tests used too.
 
 | Seed | Commit | Shape, finale | Calls recorded, and checked by benchmarks | Verdict |
 |---|---|---|---|---|
@@ -51,7 +51,8 @@ Each was `--duration 4m`, on a new seed, once, with debug assertions, on 24 core
 | 808726 | `b23f8487` | two sets; a lost replacement | 110,157 and 514,757 | **E1 reported broken**, by `EBUSY` twice. With the judge mended, the same record passes |
 | 662957 | `b23f8487` | short retention, small logs | 8,748 and 20,981 | **Could not tell**, at its second fault. It was not run again |
 | 613162 | `7e418ea0` | short retention; all clocks wrong | 156,942 and 505,556 | No promise broken, with the new rounds. **Could not tell**, since the two new small clusters did not start: the rig set a signal's handler outside the main thread |
+| 216521 | `7e418ea0` | two sets, small logs; narrowed to the new rounds, their two small clusters and seven other faults, with no finale | 5,987 and 154,634 | **Held** |
 
 The first three ran side by side, and with all else the machine's load reached 580. Plain calls took 10 to 40 s. In 662957 a `mv` that sets up a fault ended as unknown after 30 s, with no fault, which is K46 by our reading.
 Its record, judged as it was left, has one `EBUSY`. It also has five reports of calls that ended in the last two seconds, as the cluster was taken down under calls that were never recorded. We did not trace those further.
-All four seeds happened to get the same fifth of the faults.
+The first four seeds happened to get the same fifth of the faults, which is why the fifth run was given others.

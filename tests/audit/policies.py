@@ -85,7 +85,9 @@ class Placed:
     def holders(self, command: Command, path: str, **fields: object) -> dict:
         with command.call("holders", path, may=sorted(self.may[self.origins[path]]), **fields) as call:
             command.run("sync")
-            call["value"] = json.loads(command.run("stat", "--json", command.full(path)))["regions"]
+            call["value"] = json.loads(command.run("stat", "--json", command.full(path))).get("regions")
+            if call["value"] is None:  # the file's home has not answered in time
+                call["end"] = "maybe"
         return need(call)
 
     def settle(self, path: str) -> None:
