@@ -56,6 +56,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [outliers](outliers.md): a node that is slow without halting
 - [troubles-at-full-size](troubles-at-full-size.md): faults, floods and a cold start with 40,000 clients
 - [a-writes-budget](a-writes-budget.md): what a write costs, cause by cause, and the untaken design with one leader
+- [one-busy-shard](one-busy-shard.md): why one shard held up all moves
 - [the-first-set](the-first-set.md): fewer shards beside the coordinator
 
 ## Policies and backups
@@ -65,6 +66,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [keeping-erased-blocks](keeping-erased-blocks.md): batches that only uptime ends
 - [backups](backups.md): one instant of all shards, and reading it with no metadata node
 - [export](export.md): one writer of local trees
+- [audit-of-policies-and-backups](audit-of-policies-and-backups.md): the new rounds, and every run before the release
+- [fifth-review-of-changed-tests](fifth-review-of-changed-tests.md): the tests that changed since `b0b17178`
 
 ## Metadata
 
