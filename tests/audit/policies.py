@@ -87,7 +87,7 @@ class Placed:
             command.run("sync")
             call["value"] = json.loads(command.run("stat", "--json", command.full(path))).get("regions")
             if call["value"] is None:  # the file's home has not answered in time
-                call["end"] = "maybe"
+                raise Failed("EAGAIN", "no regions")
         return need(call)
 
     def settle(self, path: str) -> None:
