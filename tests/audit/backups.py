@@ -58,6 +58,8 @@ def create(n: Nemesis, vault: Path, publishers: list[Publisher]) -> dict[str, tu
     before, region, codes = [it.steps for it in publishers], n.random.choice(REGIONS), []
     if n.random.random() < 0.5:
         interrupt(n, region, "backup", "create", str(vault))
+        if n.cluster.attempt("backup", "verify", vault).returncode == 0:  # it had ended, and none is ever overwritten
+            shutil.rmtree(vault)
 
     def succeeded() -> bool:
         codes.append(n.cluster.attempt("backup", "create", vault, *ALL, region=region))
