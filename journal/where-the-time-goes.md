@@ -150,3 +150,39 @@ The simulator shows [why a slow write got dearer](writes-through-a-failover.md#o
 
 84 machines were too few. Their voters deferred reads from 50,000 a second each, and a machine of the load whose host took 40% of its cores could not send its calls. With six sets a node gets 42,000, and with 60 machines of the load each sends 33,000.
 A first try has a tenth of the files, since making them all takes a third of a run.
+
+### `07b3fba3`, with a tenth of the files
+
+114 machines of 6 cores: in each region six sets of three, and 20 for the load and the storage. The tree had 10 million files. All else was as before. One run of 120 s, in which no answer was wrong, and the audit passed.
+
+| | Measured | The limit |
+|---|---|---|
+| The job of 240 million calls | **125 s**, at the 1,917,000 a second that were served | at most 62 s, by the bare echo of 84 machines |
+| Failed calls; never sent | 381,654; 6.1 million | |
+| `stat`, median and slowest 1% in ms | 72 / 22,300 in the east; 125 / 35,000 and 195 / 46,500 | A bare echo beside it: 14 / 460; 19 / 1,190 and 20 / 10,400 |
+| Moves a second | 2,760 of 5,000 | |
+
+| | Half of the machines | 90% | The last | Why it was last |
+|---|---|---|---|---|
+| Making the tree | 51 s | 52 | 52 | |
+| Connecting | 38 s | 49 | 77 | Its host took 2.0 of its 6 cores during the load |
+| Typical `stat` | 86 ms | 3,170 | 40,600 | Its host took 1.6 cores, and it could send only 24,000 of its 33,000 calls a second |
+
+| Share of the cores | Computing | In the kernel | The tunnel | Taken by the host | Idle |
+|---|---|---|---|---|---|
+| Metadata, in the primary | 20% | 9% | 21% | 17% | 29% |
+| Metadata, elsewhere | 16% | 9% | 22% | 13% | 36% |
+| Storage and load | 30% | 16% | 23% | 9% | 19% |
+
+The first set now had room, and its reads took 27 to 41 ms. Two other things stood in the way.
+
+1. **[One busy shard](one-busy-shard.md) held up all transactions.** The simulator had shown why a slow write gets dearer, but not why writes were slow. We had blamed the first set alone, and in the second run this shard was in it.
+2. **The machines of the load were full.** The tunnel's one thread ran for 0.8 to 0.9 of a core, and the clients took 60 to 90 µs a call. Nine of the 60 were over 0.9 s late with their typical call.
+
+We gave the cluster back after 10 minutes and 118 core-hours, with no power cut.
+
+## The fourth run
+
+The questions are still those of the third. To ask them of the servers, no machine of the load may be full, so there are 96, which send 21,000 calls a second each.
+The third run's busiest voters had 54,000 reads a second, and those whose hosts took two cores needed 60 to 80 ms for one. So there are eight sets. The tree has 100 million files again.
+A third question is new: does a power cut of whole replica sets at once, which drops their unsynced writes, lose anything that was confirmed?
