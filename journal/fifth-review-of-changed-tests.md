@@ -36,4 +36,10 @@ P5a, P10, V7, W4, H3, S2, S3, O3 and O7 gained an exception for policies, and H5
 
 ## The audit's own changes
 
-Their author wrote this page, so they have had no second reader yet. [The audit's page](audit-of-policies-and-backups.md) says what they are.
+Their author wrote the rest of this page, so another has read these, and run none. [The audit's page](audit-of-policies-and-backups.md) says why they were made.
+
+| Change | Judgement |
+|---|---|
+| `EBUSY` from a mount's `write` counts as `EAGAIN` | The old judge was wrong: semantics.md gives that errno for an overload, and the mount has no other `EBUSY` documented for `write`. It is still a violation from any other call, and wherever `EAGAIN` is. The judge does not ask whether there was an overload, but it never did for `EAGAIN` |
+| `narrow_regions` restarts a region's storage nodes before it reads there | The old test took a courier's memory for a stored copy, and J1 is about disks. A wrongly stored copy outlasts the restart, and is still caught. The check of J3 is stricter, since that memory can no longer serve for a holder |
+| A `stat` with no `regions` ends its round as "maybe" | Right under faults, since `stat` waits only 3 s for them. **It is weaker with no fault**, where the old code crashed: the rounds of `placed` would be given up in silence. `narrow_regions` still demands the key. The judge should demand it of a calm call too |
