@@ -1,15 +1,18 @@
 //! Saying which policies there are, and where a file is kept. Each region answers from its own replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
+use tidewater_protocol::losses::ListLosses;
 use tidewater_protocol::policy::{
     Copies, DirPolicy, FindCopies, FindForeign, GetPolicies, ListPolicies, Policy,
 };
-use tidewater_protocol::{DirId, FileId, FsError, MAX_DEPTH, Name, RpcError, ShardId, Time, call};
+use tidewater_protocol::{
+    DirId, FileId, FsError, GroupId, MAX_DEPTH, Name, RpcError, ShardId, Time, call,
+};
 
 use crate::ancestry::checked_user;
 use crate::node::{Node, authorize};
@@ -104,10 +107,26 @@ async fn find_copies(
         let page = node.read_tail(tail, true, seen, |it, state| it.records_in(state, tail, offset));
         (records, next) = page.await?.unwrap_or_default();
     }
-    let mut copies = Copies::of_nothing(node.map().region_ids());
-    for id in records.into_iter().chain([file]) {
-        let found = node.read_or_fetch(home, |it, state, _| it.files().copies(state, id)).await?;
-        found.inspect(|it| copies.join(it));
+    let (mut copies, mut volumes) = (Copies::of_nothing(node.map().region_ids()), BTreeSet::new());
+    records.push(file);
+    for &id in &records {
+        let found = node.read_or_fetch(home, |it, state, _| {
+            Ok(it.files().copies(state, id)?.zip(it.files().layout(state, id)?))
+        });
+        if let Some((of_record, layout)) = found.await? {
+            copies.join(&of_record);
+            volumes.extend(layout.spans.iter().map(|span| span.volume));
+        }
+    }
+    // A chore that is done says only that the region had the file once. No replica confirms its losses, so a cut is no bar.
+    let map = node.map();
+    for region in std::mem::take(&mut copies.held) {
+        let registry = map.replicas(GroupId::Registry, node.region);
+        let losses = node.call_any(registry, &ListLosses(region)).await?.value;
+        // Disks that were only restarted have most likely lost nothing.
+        let is_suspect = |id| losses.suspect.get(id).is_some_and(|it| it.born_from.is_none());
+        let has_lost = losses.spans.iter().any(|span| records.contains(&span.file));
+        copies.held.extend((!has_lost && !volumes.iter().any(is_suspect)).then_some(region));
     }
     Ok((copies, next))
 }
