@@ -15,31 +15,6 @@ use tidewater_protocol::{GroupId, RpcError, Time, call};
 
 use crate::node::{Node, within};
 use crate::reads::TIMEOUT;
-use crate::shared_question::SharedQuestion;
-
-/// Each of these questions is a call to every replica set, and is put to one voter after another while any set is down. A caller
-/// beyond this many waits for about this part of a round trip more. A guess.
-const COSTLY_QUESTIONS_AT_ONCE: usize = 8;
-
-/// Enough that those which go to a dead voter hold up no later write. A guess.
-const CHEAP_QUESTIONS_AT_ONCE: usize = 256;
-
-/// The questions about the time that a node's callers share.
-pub struct TimeQuestions {
-    decisions: SharedQuestion<Result<Time, RpcError>>,
-    in_primary: SharedQuestion<Result<Time, RpcError>>,
-    highest: SharedQuestion<Result<Time, RpcError>>,
-}
-
-impl Default for TimeQuestions {
-    fn default() -> TimeQuestions {
-        TimeQuestions {
-            decisions: SharedQuestion::new(CHEAP_QUESTIONS_AT_ONCE),
-            in_primary: SharedQuestion::new(COSTLY_QUESTIONS_AT_ONCE),
-            highest: SharedQuestion::new(COSTLY_QUESTIONS_AT_ONCE),
-        }
-    }
-}
 
 /// Asks a voter of these groups for the highest log time among them, as of the call.
 #[derive(Serialize, Deserialize)]
@@ -110,8 +85,7 @@ impl Node {
 
     /// Asks the primary for its newest time.
     pub async fn time_in_primary(&self) -> Result<Time, RpcError> {
-        let ask = async { self.call_any(&self.map().sets(self.primary).concat(), &CatchUp).await };
-        self.time_questions.in_primary.ask(ask).await
+        self.call_any(&self.map().sets(self.primary).concat(), &CatchUp).await
     }
 
     /// A time no earlier than that of anything that has been answered, which all shards will soon
@@ -124,10 +98,6 @@ impl Node {
 
     /// It fails unless every group of the primary serves. One can wait for an operator while the rest of its set go on.
     pub async fn highest_log_time(&self) -> Result<Time, RpcError> {
-        self.time_questions.highest.ask(self.ask_every_set()).await
-    }
-
-    async fn ask_every_set(&self) -> Result<Time, RpcError> {
         let map = self.map();
         let asks = map.sets(self.primary).iter().map(|set| async {
             let held = |&group: &GroupId| map.replicas(group, self.primary) == &set[..];
@@ -138,7 +108,7 @@ impl Node {
 
     /// Waits until this node's clock is past every decision that the coordinator has answered.
     pub async fn pass_decisions(&self) -> Result<(), RpcError> {
-        let time = self.time_questions.decisions.ask(self.time_of_decisions()).await;
+        let time = self.decisions.ask(self.time_of_decisions()).await;
         // The write that waits for this has not been logged, whatever became of the question.
         self.wait_for_clock(time.map_err(|_| RpcError::Behind)?).await
     }
