@@ -17,4 +17,4 @@ In a profile of that leader, applying took 0.28 cores and rehearsing 0.10, for a
 2. **The writes of a round share their question to the coordinator.** A write in a directory that has an intent must come after all decisions. Each asked by itself: 5,500 calls a second, which took 20 to 590 ms.
    We did not find why they took that long. A question is shared only until it leaves, so one that goes to a dead voter holds up no later write.
 
-**Neither has been measured by itself.** Our one try on eight cores was void, since the load and the storage nodes filled those first.
+With both, and with two more sets and other changes, that leader took 74 ms for a write in [the fourth run](where-the-time-goes.md#the-fourth-run), against 835. **Neither has been measured by itself.** Our one try on eight cores was void, since the load and the storage nodes filled those first.

@@ -186,3 +186,52 @@ We gave the cluster back after 10 minutes and 118 core-hours, with no power cut.
 The questions are still those of the third. To ask them of the servers, no machine of the load may be full, so there are 96, which send 21,000 calls a second each.
 The third run's busiest voters had 54,000 reads a second, and those whose hosts took two cores needed 60 to 80 ms for one. So there are eight sets. The tree has 100 million files again.
 A third question is new: does a power cut of whole replica sets at once, which drops their unsynced writes, lose anything that was confirmed?
+
+### `214d7e94`
+
+168 machines of 6 cores, 72 of them for metadata. The build was optimised, without LTO or a profile. Calls gave up after 30 s. These are all the runs that were made, in their order, and **no answer was wrong in any**.
+[measurements/machines](measurements/machines/214d7e94.txt) has their tables. Waits are the median and the slowest 1% in ms.
+
+| | Offered | For | Served | Failed; never sent | `stat`, east | west | north | Move, east | Bare echo, east | Audit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 2,000,000 | 120 s | **1,833,443** | 31,264; 15.9 million | 54 / 6,970 | 51 / 28,100 | 1,220 / 64,500 | 125 / 7,010 | 13 / 251 | passed |
+| 2 | 1,000,000, and two whole sets lose power | 70 s | 785,166 | 722,892; 13.8 million | 29 / 45,600 | 20 / 3,250 | 24 / 1,850 | 81 / 12,300 | 6.6 / 5,680 | **did not end** |
+| 3 | 2,000,000 | 120 s | 1,799,098 | 454,534; 17.5 million | 243 / 45,300 | 354 / 38,200 | 168 / 47,300 | 7,520 / 54,900 | 16 / 4,780 | passed |
+| 4 | 1,000,000, and the coordinator's leader loses power | 70 s | **1,000,416** | **none** | 22 / 138 | 16 / 75 | 20 / 128 | 106 / 426 | 6.0 / 68 | passed |
+| 5 | 1,500,000, and the same | 120 s | **1,496,919** | **0**; 77,333 | 33 / 556 | 27 / 661 | 30 / 4,270 | 136 / 1,010 | 9.3 / 178 | passed |
+
+After the first we took the load off the nine machines that seemed slowest, and replaced two starved learners, one before the second run and one before the third. The second started a reconciliation of all files, which ran beside the third and the fourth, and perhaps the fifth.
+
+**The user's number is not reached.** The first run's job of 240 million calls took **131 s** at its rate, against a limit of at most 62 s, which is the bare echo's on 84 machines.
+
+| In the first run | Half of the machines | 90% | The last | Why it was last |
+|---|---|---|---|---|
+| Making the tree | 262 s | 262 | 262 | |
+| Connecting | 33 s | 47 | 98 | One machine in the north was last in all three. We did not find out why |
+| Typical `stat` | 54 ms | 1,630 | 39,700 | It also waited, like its whole region, for one starved set |
+| Slowest 1% | 26.6 s | 61 | 86 | |
+
+| Share of the cores | Computing | In the kernel | The tunnel | Taken by the host | Idle |
+|---|---|---|---|---|---|
+| Metadata, in the primary | 18% | 9% | 23% | 8% | 35% |
+| Metadata, elsewhere | 14% | 8% | 22% | 10% | 39% |
+| Storage and load | 21% | 13% | 21% | 8% | 31% |
+
+Some task waited for a disk during 5 to 9% of the time. So the machines were not busy, and the time is in the tail.
+
+**What got better.** In the first run writes kept their share: 4,586 moves a second, where the third run made 2,760. The coordinator took 93 ms for one, against 647, and the busy shard's leader 74 ms for a write, against 835.
+No call in the primary failed. The code, the number of sets and the hosts all changed, so this does not say what each gained.
+A leader's power cut, with its unsynced writes dropped and 25 s away, failed no call at 1,000,000 or at 1,500,000 a second. At 1,000,000 the longest wait was 2.2 s while it was away and 5.4 s after its return, against 35 s on 84 machines.
+The calls that the fifth run never sent were all on two machines of the load, which had under one idle core.
+
+### What stands in the way
+
+1. **A set whose nodes lose half of their cores, and its whole region with it.** In the first run the hosts took 2.7 and 3.1 of 6 cores from two nodes of one northern set, and 2.9 from one node in the west. The tunnel's thread on the other nodes of those sets rose from 0.74 and 0.85
+   of a core to 0.97, and their reads took 124 to 324 ms, where the other sets' took under 31. Their TCP segments grew by half, so falling back on connections probably made it worse. A client has 16 calls open, so one slow set of eight stops all of its calls.
+   Sets of five, or shards that move away from a slow set, would leave room. Neither was tried.
+2. **The coordinator's set under deferred writes.** In the third run moves fell behind again, with the reconciliation beside them and two sets still cold. Its voters took up to 37,000 `Mutate` calls a second each, and deferred most. So a deferral is still what makes a slow write dearer.
+   From second 67 on **the coordinator changed its leader 23 times in 82 s**, with no fault. We did not find out whether those were elections or hand-overs.
+3. **[Bug 4551](bugs/4551-questions-about-the-time-kept-the-primary-down.md)** kept the primary down for 150 s after the second run's cut.
+4. **These machines.** A bare echo misses the bounds at every rate, and which machines are starved changes within minutes.
+
+The two clusters took 663 core-hours.
