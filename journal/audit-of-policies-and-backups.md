@@ -56,3 +56,26 @@ Each but the narrowed one was `--duration 4m`. All were on new seeds, once, with
 The first three ran side by side, and with all else the machine's load reached 580. Plain calls took 10 to 40 s. In 662957 a `mv` that sets up a fault ended as unknown after 30 s, with no fault, which is K46 by our reading.
 Its record, judged as it was left, has one `EBUSY`. It also has five reports of calls that ended in the last two seconds, as the cluster was taken down under calls that were never recorded. We did not trace those further.
 The first four seeds happened to get the same fifth of the faults, which is why the fifth run was given others.
+
+## The runs after the freeze
+
+All are of `8fdaf54d`, beside the whole test suite. **The fix of 4640, by which `stat` leaves out a region that has lost the file, came later, and no audit has run with it.**
+
+| Seed | Shape, finale | Calls recorded, and checked by benchmarks | Verdict |
+|---|---|---|---|
+| 436265 | plain, small logs; a diverged region | 120,428 and 578,267 | **Held** |
+| 436266 | two sets; all clocks wrong | 92,283 and 561,732 | **Held** |
+| 436267 | short retention, small logs; lost spans | 95,698 and 531,019 | **I1 reported broken**, wrongly. With the judge mended, the same record passes |
+| 436268 | two sets, short retention; stopped | 30,327 and 151,398 | **Could not tell** |
+| 436269 | five voters, small logs; stopped | 29,069 and 107,414 | **Could not tell** |
+| 436268 | the same; a lost replacement | 112,629 and 612,645 | **J4 broken**, once: [4612](bugs/4612-sync-counts-two-regions-for-each-record.md), which is open. All else held |
+| 436269 | the same; a retired region | 148,747 and 579,678 | **B3 reported broken**, wrongly, which ended its backup drill. All else held |
+
+**Five runs at once need more than 125 GB.** With 1.2 GB left we stopped the two that had got least far, before either had a verdict, and started them again once others had ended.
+Their records, judged as they were left, report only calls that ended in the last three seconds, as the clusters were taken down. One is a read of bytes whose write was under way, and so never recorded.
+
+Three more checks were wrong:
+
+- **I1.** A killed import had left a whole file under the name `.import-…`, and the next run removed it, as [2025](bugs/2025-a-killed-import-leaves-a-stray-name.md) intends. The audit's tree had no hard link before. Such a name must now be a whole file of its directory, and is still a violation after a run that succeeds.
+- **B3.** The `backup create` that was to be killed had ended already, and the next rightly refused to overwrite it. The drill now removes such a backup first. So replaced, it held by itself on that seed.
+- **A `stat` with no regions** ended its round in silence, as a second reader found. It is now a violation unless there is a fault. Of 800 such calls in the five whole runs, one named no regions and one said "retry", each during a fault.
