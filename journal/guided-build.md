@@ -23,7 +23,7 @@ At `46a6e048`, with thin LTO on a quiet machine of 32 cores, the main job from 4
 | The load | 32.0 | 26.3 | -18% |
 
 The ports gain almost nothing now, where the trial gave 15%. We guess that the flat index has left them mostly the kernel and the cipher.
-The highest rates that held in steps of 50,000 were 210,000 and 310,000. [docs/performance.md](../docs/performance.md#40000-clients) has every run. For two minutes the guided build missed at 310,000, with a stall of 3 s that we have not explained, and then held at 279,000.
+The highest rates that held in steps of 50,000 were 210,000 and 310,000. [The measurements](measurements/from-the-manual.md#40000-clients) have every run. For two minutes the guided build missed at 310,000, with a stall of 3 s that we have not explained, and then held at 279,000.
 
 **What failed.** The first try used the profile `dist`, beside a plain build with fat LTO, and was stopped after 20 minutes with no log. With `release` the whole script took under 11 minutes, beside two other builds.
 What the profile does to large files and to a mount was not measured.
