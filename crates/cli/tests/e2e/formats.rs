@@ -21,6 +21,9 @@ use crate::harness::{Cluster, PROGRAM, TIMEOUT, command, eventually, noise, run}
 /// Six storage nodes and one metadata node, which was shut down.
 const ONE_REGION: &str = "one-region.metadata-13.tar.gz";
 
+/// The first archive of a cluster that has only ever had salted ids.
+const FIRST_WITH_SALT: &str = "three-regions.metadata-16.tar.gz";
+
 /// Killed in the middle of its work. `scripts/make-sample-cluster` wrote it, and says what it holds.
 const THREE_REGIONS: &str = "three-regions.metadata-13.tar.gz";
 
@@ -166,7 +169,7 @@ fn a_cluster_that_died_of_a_decision_without_a_lock_starts_and_carries_it_out() 
 #[test]
 fn three_regions_are_whole_after_an_upgrade_with_a_reboot() {
     let (cluster, _) = &upgrade(THREE_REGIONS, |dir| set_marks(dir, false));
-    check_as_user(cluster);
+    check_as_user(cluster, true);
 }
 
 #[test]
@@ -211,7 +214,7 @@ fn each_release_has_three_regions_that_are_whole_after_an_upgrade() {
         if cluster.local("spool").exists() {
             check_spool(cluster);
         }
-        check_as_user(cluster);
+        check_as_user(cluster, archive.as_str() < FIRST_WITH_SALT);
     }
 }
 
@@ -241,7 +244,7 @@ fn an_upgrade_waits_for_no_region_and_one_that_is_away_keeps_its_old_tree() {
 }
 
 /// A plain user needs a token for each old id (bug 2850), and must get one however it comes to a file.
-fn check_as_user(cluster: &Cluster) {
+fn check_as_user(cluster: &Cluster, has_old_ids: bool) {
     cluster.ok("issue tw user:1000:1000 user.toml");
     let date = fs::read_to_string(cluster.local("expected/date")).unwrap();
     for region in REGIONS {
@@ -270,14 +273,17 @@ fn check_as_user(cluster: &Cluster) {
     let ended = run(bash, &[]);
     assert_eq!(ended.code, Some(0), "{}", ended.stderr);
 
-    // The id alone opens neither the layout nor a block, whose name has its span's digest.
+    // An old id alone does not open the layout. A new one cannot be guessed, and does. No id opens a block without its span's digest.
     let (root, path) = (cluster.client("east"), "/files/east/5000");
     let user = ClusterFile::load(&cluster.local("user.toml")).unwrap();
     cluster.block_on(async {
         let user = Client::from_file(&user, Some("east"), TIMEOUT).await.unwrap();
         let (block, at) = first_block(&root, path).await;
         let layout = user.layout(block.span.file, root.seen()).await;
-        assert!(layout.is_err_and(|it| it.is(FsError::AccessDenied)));
+        match has_old_ids {
+            true => assert!(layout.is_err_and(|it| it.is(FsError::AccessDenied))),
+            false => assert_eq!(layout.unwrap().size(), 5000),
+        }
         let node = user.peers().node(at.node, &user.map().nodes[&at.node].address);
         for (digest, opens) in [(block.span.digest, true), (SpanDigest::default(), false)] {
             let span = SpanId { digest, ..block.span };
