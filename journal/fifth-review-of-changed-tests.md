@@ -43,3 +43,14 @@ Their author wrote the rest of this page, so another has read these, and run non
 | `EBUSY` from a mount's `write` counts as `EAGAIN` | The old judge was wrong: semantics.md gives that errno for an overload, and the mount has no other `EBUSY` documented for `write`. It is still a violation from any other call, and wherever `EAGAIN` is. The judge does not ask whether there was an overload, but it never did for `EAGAIN` |
 | `narrow_regions` restarts a region's storage nodes before it reads there | The old test took a courier's memory for a stored copy, and J1 is about disks. A wrongly stored copy outlasts the restart, and is still caught. The check of J3 is stricter, since that memory can no longer serve for a holder |
 | A `stat` with no `regions` ends its round as "maybe" | Right under faults, since `stat` waits only 3 s for them. **It is weaker with no fault**, where the old code crashed: the rounds of `placed` would be given up in silence. `narrow_regions` still demands the key. The judge should demand it of a calm call too |
+
+## The last changes
+
+Another reader, who ran nothing, judged these four.
+
+| Change | Verdict |
+|---|---|
+| `check_as_user` demands a token only of the archives before metadata 16. It had failed on the sample of 0.3.0 | As strict. A salted id opens its file by design, and the test now demands that |
+| The audit: a `stat` that names no regions, with no fault, breaks J3 | Stricter |
+| The audit: a killed import may leave a whole file as `.import-*` | The old check was wrong, and **the new one is looser than it need be**: it takes any file of that directory, and not only a linked one. Not yet tightened |
+| The audit: the backup drill begins anew if the run that it kills has ended | Needed, but **a little looser than it need be**: it takes the word of `backup verify`, and deletes that backup unread. Not yet tightened |
