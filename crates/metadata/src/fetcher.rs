@@ -124,7 +124,7 @@ impl Fetcher {
 
     /// Not while the disk is slow or has a queue. Reads must then wait to be admitted one by one.
     pub fn takes_batches(&self) -> bool {
-        self.mean() <= MAX_BATCHED_FETCH && self.room.available_permits() >= MAX_ADMITTED / 2
+        !tidewater_net::is_off(4) && self.mean() <= MAX_BATCHED_FETCH && self.room.available_permits() >= MAX_ADMITTED / 2
     }
 
     fn mean(&self) -> Duration {

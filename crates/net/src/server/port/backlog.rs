@@ -61,6 +61,7 @@ impl Pace {
         let (began, work) = self.window.get_or_insert((now, 0));
         *work += match verdict {
             Verdict::Serve { .. } => DEFERRALS_PER_CALL * calls,
+            Verdict::Defer(_) if crate::is_off(8) => return,
             Verdict::Defer(_) => 1,
         };
         if now - *began >= PACE_WINDOW {

@@ -135,7 +135,7 @@ impl Intake {
             self.gather_period = period.clamp(MIN_GATHER_PERIOD, MAX_GATHER_PERIOD);
         }
         if self.is_crowd && calls > 0 && !has_backlog {
-            self.next_round = now + self.gather_period;
+            self.next_round = now + if crate::is_off(1) { MIN_GATHER_PERIOD } else if crate::is_off(128) { self.gather_period * 3 / 2 } else { self.gather_period };
         }
         self.behind_since = self.behind_since.or(Some(now)).filter(|_| has_backlog);
         self.work.clear();

@@ -175,7 +175,7 @@ impl<F: FastPath> Round<F> {
         let due =
             (!self.waiting.is_empty() || self.held.calls() > 0).then(|| self.fast_path.deadline());
         let gathering = self.intake.gathers_until(now);
-        let look = |next: Instant| due.map_or(next, |due| next.min(due.max(now + MIN_LOOK_GAP)));
+        let look = |next: Instant| due.filter(|_| !crate::is_off(2)).map_or(next, |due| next.min(due.max(now + MIN_LOOK_GAP)));
         let until = has_backlog.then_some(now).or(gathering.map(look)).or(due);
         Rest { until, wakes_for_clients: gathering.is_none(), has_backlog }
     }

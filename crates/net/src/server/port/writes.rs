@@ -92,7 +92,7 @@ pub fn take(
 /// The id of the write that a `probe` recalls, if that has not come. It then never runs, since [`take`] takes it for a repeat.
 pub fn recall(to: &ReplyTo, probe: CallRef) -> Option<u64> {
     let id = u64::from_le_bytes(probe.message.try_into().ok()?);
-    (probe.method == 0 && id < probe.id && !to.caller.is_repeat(id)).then_some(id)
+    (!crate::is_off(32) && probe.method == 0 && id < probe.id && !to.caller.is_repeat(id)).then_some(id)
 }
 
 /// The task. It never returns.
