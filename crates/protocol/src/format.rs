@@ -41,7 +41,7 @@ impl Level {
     pub const BASE: Level = Level(2);
 
     /// The newest that this build knows.
-    pub const NEWEST: Level = Level(2);
+    pub const NEWEST: Level = Level(3);
 
     /// What a metadata directory of this level is marked with.
     pub const fn metadata_format(self) -> u32 {
