@@ -151,7 +151,7 @@ impl Client {
             Ok::<_, Error>(())
         };
         let map = self.map();
-        let one_of_each_set = map.shards.all().take(map.sets(self.region()).len());
+        let one_of_each_set = map.shard_of_each_set(self.region());
         try_join_all(one_of_each_set.map(|shard| prepare(shard.into()))).await?;
         // A standby that is slow to answer goes on being prepared.
         _ = timeout(SILENCE_LIMIT, self.prepare_standbys()).await;

@@ -186,7 +186,7 @@ impl Maintenance {
         loop {
             let map = self.client.map();
             sleep(MAP_PERIOD).await;
-            for shard in map.shards.all().take(map.sets(self.region).len()) {
+            for shard in map.shard_of_each_set(self.region) {
                 self.client.shun_laggards(shard.into()).await;
                 sleep(MAP_PERIOD).await;
             }

@@ -158,7 +158,7 @@ impl Maintenance {
     /// When any shard last dropped erasures that this region had not done.
     async fn erasures_dropped(&self) -> Result<Time, TaskError> {
         let map = self.client.map();
-        let one_of_each_set = map.shards.all().take(map.sets(self.region).len());
+        let one_of_each_set = map.shard_of_each_set(self.region);
         let asks = one_of_each_set.map(|it| self.client.call_replica(it.into(), &ErasuresDropped));
         Ok(try_join_all(asks).await?.into_iter().max().unwrap_or_default())
     }

@@ -10,6 +10,7 @@
 //! Silence has two meanings. It is reason enough not to send a write, but only the lack of every other sign of life is
 //! reason to say that the primary is unreachable. In between, as behind a congested link or a busy node, writers wait.
 
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -199,14 +200,15 @@ impl Node {
 
     /// Sends such a write to the leader of `group`.
     pub async fn forward<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply, RpcError> {
-        self.require_leaders([group], MAX_SILENCE)?;
+        let set = self.map.read().set_of(group, self.primary);
+        self.require_leaders(set..set + 1, MAX_SILENCE)?;
         self.call_leader(group, call).await
     }
 
     /// This region's mark waits for every shard. So whatever waits for the mark needs every set of
     /// the primary, whichever shards it touches itself.
     pub fn require_primary(&self) -> Result<(), RpcError> {
-        self.require_leaders(self.shard_of_each_set(), MAX_SILENCE)
+        self.require_leaders(self.all_sets(), MAX_SILENCE)
     }
 
     /// The same, for a client's `op`.
@@ -215,18 +217,16 @@ impl Node {
             Op::Lock(LockRequest { is_shared: true, is_test: false, .. }) => SHARED_LOCK_SILENCE,
             _ => MAX_SILENCE,
         };
-        self.require_leaders(self.shard_of_each_set(), limit)
+        self.require_leaders(self.all_sets(), limit)
     }
 
     /// Whether writes are held or refused for the primary's silence, with no change of primary to explain it.
     pub fn suspects_cut(&self) -> bool {
-        self.require_leaders(self.shard_of_each_set(), Duration::ZERO)
-            == Err(RpcError::PrimaryUnreachable)
+        self.require_leaders(self.all_sets(), Duration::ZERO) == Err(RpcError::PrimaryUnreachable)
     }
 
-    fn shard_of_each_set(&self) -> impl Iterator<Item = GroupId> {
-        let sets = self.map.read().sets(self.primary).len();
-        self.shards.all().take(sets).map(GroupId::from)
+    fn all_sets(&self) -> Range<usize> {
+        0..self.map.read().sets(self.primary).len()
     }
 
     /// Runs the `work` of `op`, and stops waiting for it when the primary is lost.
@@ -251,14 +251,9 @@ impl Node {
         crate::routing::lost_if(work, first_look, lost).await
     }
 
-    /// Fails unless the sets that hold `groups` have lately had leaders. The failure is final after a silence of `limit`.
-    fn require_leaders(
-        &self,
-        groups: impl IntoIterator<Item = GroupId>,
-        limit: Duration,
-    ) -> Result<(), RpcError> {
-        let (map, silence) = (self.map(), self.regions.silence.lock());
-        let sets = groups.into_iter().map(|group| map.set_of(group, self.primary));
+    /// Fails unless those `sets` of the primary have lately had leaders. The failure is final after a silence of `limit`.
+    fn require_leaders(&self, sets: Range<usize>, limit: Duration) -> Result<(), RpcError> {
+        let silence = self.regions.silence.lock();
         let silent = sets.filter(|&set| silence.of(set) >= MAX_SILENCE);
         match silent.map(|set| silence.is_unreachable(set, limit)).max() {
             None => Ok(()),

@@ -11,7 +11,8 @@ use crate::rack::check_rack;
 use crate::registry::StoragePolicy;
 use crate::shard_sets::IN_TURN;
 use crate::{
-    ClusterId, GroupId, NodeId, PrimaryEpoch, RegionId, Role, Serial, ShardCount, ShardSets, Time,
+    ClusterId, GroupId, NodeId, PrimaryEpoch, RegionId, Role, Serial, ShardCount, ShardId,
+    ShardSets, Time,
 };
 
 /// The shape of a cluster. The registry keeps it; everyone else caches it.
@@ -242,6 +243,12 @@ impl ClusterMap {
     pub fn set_of(&self, group: GroupId, region: RegionId) -> usize {
         let region = self.regions.get(usize::from(region.0));
         region.map_or(0, |it| it.shard_sets().of(group, it.sets.len()))
+    }
+
+    /// The lowest shard of each set of `region`, by which a call can be sent to that set.
+    pub fn shard_of_each_set(&self, region: RegionId) -> impl Iterator<Item = ShardId> {
+        let lowest = move |set| self.shards.all().find(|&it| self.set_of(it.into(), region) == set);
+        (0..self.sets(region).len()).filter_map(lowest)
     }
 
     /// Adds a region to the map of a cluster that has yet to be founded.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{GroupId, ShardId, User};
-use tidewater_simulator::cluster::{Node, Shape};
+use tidewater_protocol::{GroupId, NodeKind, ShardId, User};
+use tidewater_simulator::cluster::{Node, Shape, add_node};
 use tidewater_simulator::history::Outcome;
 use tidewater_simulator::sim::Death;
 use tokio::time::{Instant, sleep};
@@ -45,6 +45,31 @@ fn another_region_refuses_writes_and_goes_on_reading() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn so_it_does_for_a_set_that_was_added_later() {
+    check(0..2, Shape { regions: 2, sets: 2, shards: 6, ..Shape::default() }, async |cluster| {
+        let mut map = cluster.map();
+        let added = Vec::from_iter((0..3).map(|_| add_node(&mut map, EAST, NodeKind::Meta)));
+        map.replace_sets(EAST, [map.sets(EAST), std::slice::from_ref(&added)].concat());
+        let sets = map.shard_of_each_set(EAST).map(|shard| map.set_of(shard.into(), EAST));
+        assert_eq!(Vec::from_iter(sets), [0, 1, 2]);
+        cluster.set_map(map).await?;
+        cluster.until_at_rest().await?;
+
+        let west = cluster.caller(WEST).await?;
+        west.mkdir_on("/d", ShardId(0)).await?;
+        added.iter().for_each(|&id| set_away(&cluster.node(id), false, true));
+        sleep(NOTICED_WITHIN).await;
+        let write = west.call("put /d/x 1").await;
+        assert!(
+            write.outcome == Outcome::Refused && write.ended - write.began < AT_ONCE,
+            "{write}"
+        );
+        added.iter().for_each(|&id| set_away(&cluster.node(id), false, false));
+        Ok(())
+    });
 }
 
 #[test]
