@@ -23,6 +23,10 @@ use crate::{Client, Error, Result};
 /// How many uploads of one client may wait to be given up, as in an outage. Further ones are left to the sweep. A guess.
 const MAX_WAITING: usize = 1024;
 
+/// How many of those are tried again at a time. The others wait until one of these succeeds, so neither an outage nor its end
+/// costs the cluster more for a longer backlog. With a round trip of 150 ms, the longest takes 20 s to work off.
+const PARALLEL_REPEATS: usize = 8;
+
 /// The pause after a failed attempt doubles from the first to the last. Guesses.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LAST_PAUSE: Duration = Duration::from_secs(60);
@@ -86,14 +90,15 @@ impl Drop for Tenure {
 #[derive(Clone)]
 pub struct Discards {
     places: Arc<Semaphore>,
+    repeats: Arc<Semaphore>,
     /// Each first attempt holds a receiver.
     first_attempts: watch::Sender<()>,
 }
 
 impl Discards {
     pub(super) fn new() -> Discards {
-        let places = Arc::new(Semaphore::new(MAX_WAITING));
-        Discards { places, first_attempts: watch::Sender::new(()) }
+        let [places, repeats] = [MAX_WAITING, PARALLEL_REPEATS].map(Semaphore::new).map(Arc::new);
+        Discards { places, repeats, first_attempts: watch::Sender::new(()) }
     }
 
     /// Waits until each has been tried once, but no longer than `time_limit`. A process calls this before it exits.
@@ -108,19 +113,28 @@ impl Discards {
 
     fn send(&self, client: Client, call: GiveUp) {
         let Ok(place) = self.places.clone().try_acquire_owned() else { return };
-        let mut first_attempt = Some(self.first_attempts.subscribe());
+        let (first_attempt, repeats) = (self.first_attempts.subscribe(), self.repeats.clone());
         client.env().clone().spawn(async move {
             let (_place, mut pause) = (place, FIRST_PAUSE);
-            while let Err(Error::Refused(_) | Error::RetryLater(_) | Error::OutcomeUnknown(_)) =
-                give_up(&client, &call).await
-                && client.now().since(call.file.born()) < client.map().care.abandon_after
-            {
-                first_attempt.take();
-                sleep(pause).await;
+            if !must_repeat(&client, &call).await {
+                return;
+            }
+            drop(first_attempt);
+            sleep(pause).await;
+            let _turn = repeats.acquire().await;
+            while must_repeat(&client, &call).await {
                 pause = LAST_PAUSE.min(pause * 2);
+                sleep(pause).await;
             }
         });
     }
+}
+
+/// Makes one attempt. After `abandon_after` the sweep takes over.
+async fn must_repeat(client: &Client, call: &GiveUp) -> bool {
+    let ended = give_up(client, call).await;
+    matches!(ended, Err(Error::Refused(_) | Error::RetryLater(_) | Error::OutcomeUnknown(_)))
+        && client.now().since(call.file.born()) < client.map().care.abandon_after
 }
 
 /// A home that declines may hold an intent of a refused save, for a moment. Any other reason lasts, and leaves the spans to the sweep.
