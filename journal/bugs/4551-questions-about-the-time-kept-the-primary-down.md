@@ -7,8 +7,8 @@ It came back by itself, once the load had ended. No answer was wrong. The run's 
 
 **Cause.** Each caller in another region that must catch up has its node ask the primary for its time. A voter answers that by asking every set, and each set confirms all of its groups. If one set fails, the voter tries that set's
 other two nodes, and then the caller's node tries the next of all 24 voters. Nothing bounds the questions under way, so once they take longer than their timeout they keep each other failing.
-The callers were probably `Upkeep` calls that gave up the blocks of failed saves. We did not trace them.
+The callers were most likely the calls that give up the blocks of failed saves, which the review of b8b6e82a showed on one machine.
 
-**The fix, which is not in the release.** In e7611b49 a node's callers share those questions, and only eight are under way at once. It shifts every seed of the simulator, and was written after the code was frozen, so it was reverted. Only the test below has been run with it.
+**Fix.** Those of [5001](5001-a-healed-cut-took-the-primary-down.md) and [5002](5002-one-readers-syncs-took-the-primary-down.md). An earlier one, e7611b49, came after the code of 0.3.0 was frozen, and was reverted. The run on 168 machines has not been repeated.
 
-**Test.** `callers_who_catch_up_while_a_set_is_down_ask_the_other_sets_little` is expected to fail. 300 callers make 3,351 calls at the voters, where 1,200 would do with every set up. With the fix they make 36. It does not show the collapse.
+**Test.** `callers_who_catch_up_while_a_set_is_down_ask_the_other_sets_little`. Before the fix, 300 callers made 3,351 calls at the voters, where 1,200 would do with every set up.

@@ -212,6 +212,7 @@ impl MetadataServer {
         let outlook = outlook::Lookout::new(&node, &mut router);
         let mut tasks = vec![
             env.spawn_owned(outlook.run()),
+            env.spawn_owned(present::ask_for_callers(node.clone())),
             env.spawn_owned(outlier::watch(node.clone(), router.traffic())),
             env.spawn_owned(node.clone().follow_registry(stored_map.clone(), config.contacts)),
             env.spawn_owned(node.clone().store_maps(store.clone())),

@@ -37,7 +37,6 @@ use crate::reads::IndexFiller;
 use crate::reserve::Reserve;
 use crate::routing::Leaders;
 use crate::seals::Seals;
-use crate::shared_question::SharedQuestion;
 use crate::tide::{MarkPolls, StoredMark, Tide};
 use crate::tokens::TokenKeys;
 use crate::transactions::Requests;
@@ -82,8 +81,7 @@ pub struct Node {
     pub seals: Seals,
     pub pace: Pace,
     pub gate: WriteGate,
-    /// The time of the coordinator's last decision.
-    pub decisions: SharedQuestion<Result<Time, RpcError>>,
+    pub time_questions: crate::present::TimeQuestions,
     /// Of its server, once that is being set up.
     pub traffic: std::sync::OnceLock<Arc<tidewater_net::Traffic>>,
     pub outlier: crate::outlier::Outlier,
@@ -173,7 +171,7 @@ impl Node {
             seals: Seals::default(),
             pace: Pace::default(),
             gate: WriteGate::default(),
-            decisions: SharedQuestion::default(),
+            time_questions: Default::default(),
             traffic: Default::default(),
             outlier: Default::default(),
             hedge_debts: Default::default(),

@@ -2,11 +2,12 @@
 //! up with.
 //!
 //! No node's clock will do, since another's may be ahead. So each replica set of the primary is
-//! asked for the highest log time among its groups.
+//! asked for the highest log time among its groups. That costs the primary as much as twenty lookups, and is the same for all
+//! callers, so a node asks it as a [`SharedQuestion`].
 
 use std::sync::Arc;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{join3, try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::{CatchUp, Instant};
@@ -15,6 +16,29 @@ use tidewater_protocol::{GroupId, RpcError, Time, call};
 
 use crate::node::{Node, within};
 use crate::reads::TIMEOUT;
+use crate::shared_question::SharedQuestion;
+
+/// The questions about the time that a node's callers share.
+#[derive(Default)]
+pub struct TimeQuestions {
+    /// The highest log time of all groups.
+    highest: SharedQuestion<Result<Time, RpcError>>,
+    /// The same, from a primary that has no successor.
+    present: SharedQuestion<Result<Time, RpcError>>,
+    /// The time of the coordinator's last decision.
+    decisions: SharedQuestion<Result<Time, RpcError>>,
+}
+
+/// Runs for as long as the node does.
+pub async fn ask_for_callers(node: Arc<Node>) {
+    let TimeQuestions { highest, present, decisions } = &node.time_questions;
+    join3(
+        highest.serve(|| node.ask_every_set()),
+        present.serve(|| node.ask_for_present()),
+        decisions.serve(|| node.time_of_decisions()),
+    )
+    .await;
+}
 
 /// Asks a voter of these groups for the highest log time among them, as of the call.
 #[derive(Serialize, Deserialize)]
@@ -52,7 +76,7 @@ impl Node {
         if !self.is_primary() {
             return self.until_caught_up().await;
         }
-        let (time, ()) = try_join(self.newest_time(), self.require_no_successor()).await?;
+        let time = self.time_in_primary().await?;
         crate::primary_lease::admit(self).await?;
         if crate::transition::may_have_handed_on(self) { Err(RpcError::Behind) } else { Ok(time) }
     }
@@ -85,7 +109,14 @@ impl Node {
 
     /// Asks the primary for its newest time.
     pub async fn time_in_primary(&self) -> Result<Time, RpcError> {
-        self.call_any(&self.map().sets(self.primary).concat(), &CatchUp).await
+        self.time_questions.present.ask().await
+    }
+
+    async fn ask_for_present(&self) -> Result<Time, RpcError> {
+        match self.is_primary() {
+            true => Ok(try_join(self.newest_time(), self.require_no_successor()).await?.0),
+            false => self.call_any(&self.map().sets(self.primary).concat(), &CatchUp).await,
+        }
     }
 
     /// A time no earlier than that of anything that has been answered, which all shards will soon
@@ -98,6 +129,10 @@ impl Node {
 
     /// It fails unless every group of the primary serves. One can wait for an operator while the rest of its set go on.
     pub async fn highest_log_time(&self) -> Result<Time, RpcError> {
+        self.time_questions.highest.ask().await
+    }
+
+    async fn ask_every_set(&self) -> Result<Time, RpcError> {
         let map = self.map();
         let asks = map.sets(self.primary).iter().map(|set| async {
             let held = |&group: &GroupId| map.replicas(group, self.primary) == &set[..];
@@ -108,7 +143,7 @@ impl Node {
 
     /// Waits until this node's clock is past every decision that the coordinator has answered.
     pub async fn pass_decisions(&self) -> Result<(), RpcError> {
-        let time = self.decisions.ask(self.time_of_decisions()).await;
+        let time = self.time_questions.decisions.ask().await;
         // The write that waits for this has not been logged, whatever became of the question.
         self.wait_for_clock(time.map_err(|_| RpcError::Behind)?).await
     }

@@ -1,66 +1,74 @@
-//! Asking one question for all the writes of a round.
+//! Asking one question for all who need its answer.
 //!
-//! An answer is fresh enough only for those who came before the question left. So the first caller lets the others that are
-//! ready to run join it, and then asks. Those who come later do not wait for that answer, and begin the next question.
+//! An answer is fresh enough only for those who came before the question left. Those who come later share the next question, which
+//! leaves when the last has ended. So however many callers there are, and however slow the answers get, one question is under way.
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
-/// Has the way to the answer while its question has yet to leave.
-pub struct SharedQuestion<T>(Mutex<Option<watch::Receiver<Option<T>>>>);
+pub struct SharedQuestion<T> {
+    /// The way to those who wait for a question that has yet to leave.
+    next: Mutex<Option<watch::Sender<Option<T>>>>,
+    is_wanted: Notify,
+}
 
 impl<T> Default for SharedQuestion<T> {
     fn default() -> SharedQuestion<T> {
-        SharedQuestion(Mutex::new(None))
+        SharedQuestion { next: Mutex::new(None), is_wanted: Notify::new() }
     }
 }
 
 impl<T: Clone> SharedQuestion<T> {
-    /// The answer to `question`, or to another caller's that is first polled after this is.
-    pub async fn ask(&self, question: impl Future<Output = T>) -> T {
-        let joined = {
-            let mut next = self.0.lock();
-            // Its caller may have been dropped.
-            next.clone().filter(|it| it.has_changed().is_ok()).ok_or_else(|| {
-                let (answer, answered) = watch::channel(None);
-                *next = Some(answered);
-                answer
-            })
-        };
-        match joined {
-            Ok(mut answered) => {
-                let answer =
-                    answered.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
-                match answer {
-                    Some(answer) => answer,
-                    None => question.await,
-                }
-            }
-            Err(others) => {
-                tokio::task::yield_now().await;
-                self.0.lock().take();
-                let answer = question.await;
-                others.send_replace(Some(answer.clone()));
-                answer
+    /// The answer to a question that leaves after this is first polled.
+    pub async fn ask(&self) -> T {
+        let mut answer = self.next.lock().get_or_insert_default().subscribe();
+        self.is_wanted.notify_one();
+        match answer.wait_for(Option::is_some).await.ok().and_then(|it| it.clone()) {
+            Some(answer) => answer,
+            // The server is shutting down.
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Asks `question` whenever anyone waits. It needs a task of its own, so that no caller's timeout or turn holds up the others.
+    pub async fn serve<F: Future<Output = T>>(&self, question: impl Fn() -> F) {
+        loop {
+            self.is_wanted.notified().await;
+            // Those that are ready to run, such as the other writes of a round, join the first.
+            tokio::task::yield_now().await;
+            let callers = self.next.lock().take();
+            if let Some(callers) = callers.filter(|it| !it.is_closed()) {
+                callers.send_replace(Some(question().await));
             }
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_those_who_come_before_a_question_leaves_share_its_answer() {
+async fn one_question_is_under_way_and_serves_only_those_who_came_before_it_left() {
+    use std::cell::Cell;
     use std::time::Duration;
 
     use futures::FutureExt;
-    use tokio::time::sleep;
+    use tokio::time::{Instant, sleep};
 
-    let shared = SharedQuestion::default();
-    let ask = |number| shared.ask(sleep(Duration::from_millis(2)).map(move |()| number));
-    let late = sleep(Duration::from_millis(1)).then(|()| ask(3));
-    assert_eq!(futures::join!(ask(1), ask(2), late), (1, 1, 3));
-
-    let (mut dropped, mut joined) = (Box::pin(ask(4)), Box::pin(ask(5)));
-    assert_eq!([(&mut dropped).now_or_never(), (&mut joined).now_or_never()], [None; 2]);
-    drop(dropped);
-    assert_eq!(futures::join!(joined, ask(6)), (5, 6));
+    let (shared, asked, began) = (SharedQuestion::default(), Cell::new(0), Instant::now());
+    let after = |ms| sleep(Duration::from_millis(ms));
+    let question = || {
+        asked.set(asked.get() + 1);
+        let left_ms = began.elapsed().as_millis();
+        after(10).map(move |()| left_ms)
+    };
+    let ask_at = |ms| after(ms).then(|()| shared.ask());
+    let callers = async {
+        let answers = futures::join!(ask_at(0), ask_at(0), ask_at(1), ask_at(9), ask_at(11));
+        assert_eq!(answers, (0, 0, 10, 10, 20));
+        assert_eq!(shared.ask().now_or_never(), None);
+        after(50).await;
+        assert_eq!(asked.get(), 3, "nothing is asked for a caller who has left");
+    };
+    tokio::select! {
+        () = shared.serve(question) => {}
+        () = callers => {}
+    }
 }

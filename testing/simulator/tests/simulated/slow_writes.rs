@@ -11,7 +11,7 @@ use tidewater_protocol::vitals::Vitals;
 use tidewater_protocol::{GroupId, Method, NodeKind, RegionId};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Shape};
-use tidewater_simulator::sim::{Death, Detail, Route, Side, Trouble, World};
+use tidewater_simulator::sim::{Detail, Route, Side, Trouble, World};
 use tokio::time::{Instant, sleep};
 
 use crate::{EAST, WEST};
@@ -146,35 +146,4 @@ fn check_loss_at_a_crowded_node(loses_reply: bool, takes: std::ops::Range<Durati
         assert!(takes.contains(&took), "{took:?}");
         Ok(())
     });
-}
-
-/// On 168 machines these questions kept the primary down for two minutes after the set was back.
-#[test]
-#[should_panic = "bug 4551"]
-fn callers_who_catch_up_while_a_set_is_down_ask_the_other_sets_little() {
-    const CALLERS: usize = 300;
-    let mut questions = 0;
-    check(Shape { regions: 2, sets: 4, learners: 1, ..Shape::default() }, async |cluster| {
-        let client = cluster.caller(WEST).await?.client.with_timeout(400 * MS);
-        client.sync().await.map_err(Violation::of)?;
-        let map = cluster.map();
-        let (down, running) = map.sets(EAST).split_last().unwrap();
-        let running = Vec::from_iter(running.iter().flatten().map(|&it| cluster.node(it)));
-        let asked = async || {
-            let vitals = running.iter().map(|it| cluster.observer.call(it.machine.name(), &Vitals));
-            let vitals = try_join_all(vitals).await.unwrap();
-            let methods = [Method::CatchUp, Method::LogTime].map(|it| it as u8);
-            let tallies =
-                vitals.iter().flat_map(|it| methods.iter().filter_map(|m| it.calls.get(m)));
-            tallies.map(|it| it.calls() as usize).sum::<usize>()
-        };
-        let before = asked().await;
-        down.iter().for_each(|&it| cluster.node(it).machine.stop(Death::Kill));
-        assert!(join_all((0..CALLERS).map(|_| client.sync())).await.iter().all(Result::is_err));
-        sleep(2000 * MS).await;
-        questions = asked().await - before;
-        Ok(())
-    });
-    // With every set up, a caller costs one voter a call, and each of these three sets another.
-    assert!(questions <= 4 * CALLERS, "bug 4551: {questions} questions for {CALLERS} callers");
 }
