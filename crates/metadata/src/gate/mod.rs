@@ -69,7 +69,7 @@ async fn await_turn(node: Arc<Node>, context: Context, call: AwaitTurn) -> Resul
     // Otherwise all the publishes in line would be let through by the room for one.
     node.env.spawn(async move {
         sleep(UPLOAD_TIME).await;
-        drop(pass);
+        pass.finish();
     });
     Ok(())
 }
@@ -134,6 +134,14 @@ pub struct Pass {
     gate: WriteGate,
     uid: u32,
     period: u64,
+    has_finished: bool,
+}
+
+impl Pass {
+    /// Counts the write among those that set the limit. One that failed or came too late says nothing of what the node can finish.
+    pub fn finish(mut self) {
+        self.has_finished = true;
+    }
 }
 
 enum Entry {
@@ -205,7 +213,7 @@ impl WriteGate {
     fn open(&self, state: &mut State, uid: u32) -> Pass {
         state.open += 1;
         *state.open_by_uid.entry(uid).or_default() += 1;
-        Pass { gate: self.clone(), uid, period: state.period }
+        Pass { gate: self.clone(), uid, period: state.period, has_finished: false }
     }
 
     /// Gives all the room that there is to those who wait.
@@ -259,7 +267,8 @@ impl State {
 impl Drop for Pass {
     fn drop(&mut self) {
         let mut state = self.gate.0.lock();
-        (state.open, state.finished) = (state.open - 1, state.finished + 1);
+        (state.open, state.finished) =
+            (state.open - 1, state.finished + usize::from(self.has_finished));
         state.stragglers -= usize::from(self.period < state.period);
         let own = state.open_by_uid.get_mut(&self.uid).expect("each pass is counted");
         *own -= 1;
@@ -289,17 +298,23 @@ mod tests {
         (0..count).filter_map(enter).collect()
     }
 
+    /// Returns how many there were.
+    fn finish(passes: Vec<Pass>) -> usize {
+        passes.into_iter().map(Pass::finish).count()
+    }
+
     #[test]
     fn a_burst_is_free_and_a_standing_queue_is_limited_at_the_cost_of_its_user() {
         let (gate, began) = (WriteGate::default(), Instant::now());
         let offer = |uid, period: u32| offer(&gate, uid, 1000, began + period * PERIOD);
+        let serve = |uid, period| finish(offer(uid, period));
         let mut burst = offer(1, 0);
-        assert_eq!([burst.len(), offer(1, 1).len()], [1000, 1000]);
-        assert_eq!([offer(1, 2).len(), offer(2, 2).len()], [0, 500]);
-        burst.truncate(400);
-        assert_eq!(offer(1, 3).len(), 500 + 600 - 400);
-        burst.clear();
-        assert_eq!([4, 5].map(|period| offer(1, period).len()), [1000, 1000]);
+        assert_eq!([burst.len(), serve(1, 1)], [1000, 1000]);
+        assert_eq!([serve(1, 2), serve(2, 2)], [0, 500]);
+        burst.drain(400..).for_each(Pass::finish);
+        assert_eq!(serve(1, 3), 500 + 600 - 400);
+        finish(burst);
+        assert_eq!([4, 5].map(|period| serve(1, period)), [1000, 1000]);
         assert_eq!(gate.0.lock().limit, None);
     }
 
@@ -307,10 +322,10 @@ mod tests {
     fn a_stall_does_not_take_the_limit_to_its_floor_and_a_lasting_one_does() {
         let (gate, began) = (WriteGate::default(), Instant::now());
         let limit_in = |period: u32| {
-            offer(&gate, 1, 1, began + period * PERIOD);
+            finish(offer(&gate, 1, 1, began + period * PERIOD));
             gate.0.lock().limit()
         };
-        offer(&gate, 1, 800, began).clear();
+        finish(offer(&gate, 1, 800, began));
         let _stalled = offer(&gate, 1, 1, began);
         assert_eq!([1, 2, 3].map(limit_in)[1..], [700, 612]);
         assert_eq!(limit_in(12), MIN_LIMIT);
@@ -320,9 +335,15 @@ mod tests {
     fn no_burst_puts_more_ahead_of_another_user_than_the_node_can_soon_finish() {
         let (gate, now) = (WriteGate::default(), Instant::now());
         let burst = offer(&gate, 1, 30_000, now);
-        assert_eq!([burst.len(), offer(&gate, 2, 30_000, now).len()], [BURST, BURST / 2]);
-        drop(burst);
+        assert_eq!([burst.len(), finish(offer(&gate, 2, 30_000, now))], [BURST, BURST / 2]);
+        finish(burst);
         assert_eq!(offer(&gate, 1, 30_000, now).len(), 4 * BURST);
+    }
+
+    #[test]
+    fn writes_that_fail_do_not_raise_the_limit() {
+        let (gate, now) = (WriteGate::default(), Instant::now());
+        assert_eq!([(); 2].map(|()| offer(&gate, 1, 30_000, now).len()), [BURST; 2]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -40,6 +40,7 @@ async fn write(
     };
     let group = valid.group;
     if let Some(outcome) = route::route(&node, &context, &mut valid, &request).await? {
+        valid.handle_outcome(&outcome);
         return Ok(outcome);
     }
     let (mut mutation, advice) = request.split();
@@ -51,5 +52,7 @@ async fn write(
         }
     };
     let outcome = log::log(&node, group, mutation, admitted.round).await?;
-    confirm::confirm(&node, &context, group, admitted, outcome).await
+    let outcome = confirm::confirm(&node, &context, group, admitted, outcome).await?;
+    valid.handle_outcome(&outcome);
+    Ok(outcome)
 }

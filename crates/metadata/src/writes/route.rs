@@ -89,7 +89,7 @@ async fn to_primary(
     };
     // The mark waits for the slowest replica set, so to admit fewer writes to this one would not hasten it.
     if outcome.time.since(node.shown_everywhere()) < STALLED_MARK {
-        valid.pass = None;
+        valid.handle_outcome(&outcome);
     }
     node.until_visible(outcome.time).await?;
     Ok(outcome)

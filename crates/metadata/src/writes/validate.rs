@@ -2,7 +2,7 @@
 
 use tidewater_net::{Charge, Context};
 use tidewater_protocol::lease::{Leased, read_only_account};
-use tidewater_protocol::write::{Mutate, Op};
+use tidewater_protocol::write::{Mutate, Op, Outcome};
 use tidewater_protocol::{FsError, GroupId, Role, RpcError};
 
 use crate::gate::{Entrant, Pass};
@@ -13,8 +13,16 @@ pub struct Valid {
     /// The group that decides it.
     pub group: GroupId,
     /// Its place at the gate.
-    pub pass: Option<Pass>,
+    pass: Option<Pass>,
     _charges: Vec<Charge>,
+}
+
+impl Valid {
+    /// Gives up its place at the gate, since its group has decided it.
+    pub fn handle_outcome(&mut self, outcome: &Outcome) {
+        let was_in_time = outcome.value != Err(FsError::TooLate);
+        self.pass.take().filter(|_| was_in_time).into_iter().for_each(Pass::finish);
+    }
 }
 
 /// The inner error is the outcome of a request that is wrong whatever the tree holds, so a repeat gets it too.

@@ -136,6 +136,10 @@ impl Driver {
     ) -> Result<(), KvError> {
         let request = txn.request.id;
         if self.requests.contains_key(&request) {
+            // A client cancels a request by sending it again with no time left.
+            if txn.request.not_after == Time::ZERO {
+                self.queue.cancel(request);
+            }
             return Ok(());
         }
         let recalled = coordinator.outcomes.recall(state, &request, now)?;
@@ -148,7 +152,7 @@ impl Driver {
                 self.requests.insert(request, (uid, weight));
                 self.weight += weight;
                 *self.weight_by_uid.entry(uid).or_default() += weight;
-                if let Some(claim) = self.queue.line_up(state, txn)? {
+                if let Some(claim) = self.queue.line_up(state, self.clock, txn)? {
                     self.start(state, claim)?;
                 }
             }
@@ -241,7 +245,7 @@ impl Driver {
                 DecideResult::BeginsAgain(txn, questions, decision) => {
                     self.queue.release(&started.locks);
                     self.settle(id, decision);
-                    self.queue.line_up_again(*txn, questions);
+                    self.queue.line_up_again(self.clock, *txn, questions);
                 }
                 // It keeps its id and its intents. With all shards it cannot fall short a second
                 // time.
@@ -255,12 +259,15 @@ impl Driver {
 
     /// Whether [`Driver::move_up`] has anything to look at.
     pub fn can_move_up(&self) -> bool {
-        self.queue.can_move_up()
+        self.queue.can_move_up(self.clock)
     }
 
-    /// Starts those whose locks the verdicts so far have freed. `state` must have those applied.
+    /// Starts those whose locks the verdicts so far have freed, and ends those that are out of time. `state` must have the verdicts applied.
     pub fn move_up(&mut self, state: &dyn State) -> Result<(), KvError> {
-        self.queue.move_up(state)?.into_iter().try_for_each(|claim| self.start(state, claim))
+        self.queue
+            .move_up(state, self.clock)?
+            .into_iter()
+            .try_for_each(|claim| self.start(state, claim))
     }
 
     /// A request that can be answered.
@@ -297,7 +304,7 @@ impl Driver {
         let (missing, vote) = (reach.len(), Vote { txn: id, time: Time::ZERO, facts: Vec::new() });
         let prepared = Prepared { txn, reach, vote, on_dirs };
         match missing {
-            // A check of paths alone locks nothing.
+            // A check of paths alone locks nothing, and nor does a request that is too late.
             0 => self.to_decide.push_front((Time::ZERO, prepared)),
             _ => {
                 let voting = Voting { prepared, missing, began: self.clock, commits_after };
