@@ -50,6 +50,7 @@ mod spreading;
 mod stalled_learners;
 mod starting;
 mod status;
+mod storms;
 mod subtrees;
 mod timeouts;
 mod top;
