@@ -4,6 +4,7 @@ Instead: a plain user removes a tree that is 1,900 directories deep. `cat --at` 
 each time, in a sound cluster. It was quick before the removal, and is for root. CONTROL=1 has a depth of 100.
 """
 
+# Needs 3 cores, since each read of the past climbs through 1,900 directories.
 import os
 import time
 from datetime import datetime, timezone
@@ -20,9 +21,9 @@ with Cluster("--regions", 1, "--meta-nodes", 6, "--replicas", 3, "--storage-node
     time.sleep(0.5)
     read = "cat", "--at", datetime.now(timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ"), f"{DIR}/f"
     time.sleep(0.5)
-    given(c.run(*as_user, *read) == b"mine", "the past cannot be read before the removal")
+    given(c.run(*as_user, *read, "--timeout", "120s") == b"mine", "the past cannot be read before the removal")
     c.run(*as_user, "rm", "-r", "/home/a")
-    given(c.run(*read) == b"mine", "root cannot read the past")
+    given(c.run(*read, "--timeout", "120s") == b"mine", "root cannot read the past")
     done = c.attempt(*as_user, *read)
     promise(
         done.stdout == b"mine",

@@ -16,7 +16,7 @@ import time
 
 from rig import BINARY, Cluster, given, promise, within
 
-RETENTION = 8
+RETENTION = 30
 # It keeps the cursor of whatever the watch yields, as finding.md's example does.
 CONSUMER = """
 import fsspec, json, sys

@@ -30,8 +30,8 @@ with Cluster("--regions", 1, "--storage-nodes", 4, "--shards", 4) as c:
     before, error = first_batch()
     given(before, error)
     c.run("touch", "/ticks/new")
-    for _ in range(100 if os.environ.get("CONTROL") else 1100):
-        c.run("touch", "/ticks")
+    for _ in range(1 if os.environ.get("CONTROL") else 11):
+        c.run("touch", *["/ticks"] * 100)
     after, error = first_batch("--from", before["cursor"])
     promise(
         after and after["changes"] == [{"name": "new", "change": "added"}],
