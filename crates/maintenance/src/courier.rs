@@ -18,7 +18,7 @@ use tidewater_blocks::CodedSpan;
 use tidewater_client::contents::{self, STALL_STEP};
 use tidewater_protocol::block::{BlockServiceError, FetchBlock, PAGE_BYTES, SpanId};
 use tidewater_protocol::fetch::{CopySpan, couriers};
-use tidewater_protocol::{HashMap, RegionId, RpcError};
+use tidewater_protocol::{HashMap, NodeId, RegionId, RpcError};
 use tidewater_storage::Crowds;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -141,18 +141,21 @@ impl SpanFetcher {
         Some(read_from(&mut trip).await)
     }
 
-    /// Waits for room in memory. A trip that a reader joins leaves the backlog's queue for theirs.
-    async fn turn(&self, id: SpanId, trip: &Trip) -> Option<SemaphorePermit<'_>> {
-        let urgently = async {
-            until_urgent(trip).await;
-            self.urgent_bytes.acquire_many(id.len).await
-        };
+    /// Waits for room in memory for a span that a reader waits for.
+    async fn urgent_turn(&self, id: SpanId) -> Option<SemaphorePermit<'_>> {
         tokio::select! {
             biased;
-            turn = urgently => turn.ok(),
+            turn = self.urgent_bytes.acquire_many(id.len) => turn.ok(),
             turn = self.backlog_turn(id) => turn,
         }
     }
+}
+
+/// Where a trip may read its span, the best place first.
+struct Sources {
+    /// An earlier courier of this region that has just brought it.
+    lender: Option<NodeId>,
+    regions: Vec<RegionId>,
 }
 
 impl Maintenance {
@@ -305,32 +308,52 @@ impl Maintenance {
             return holding.is_whole();
         }
         // What is bound to fail must find that out before it takes a turn from what is not.
-        let sources = self.sources(id, origin, &holding, give_up).await;
-        let queued = Instant::now();
-        let _turn = if sources.is_empty() { None } else { self.courier.turn(id, trip).await };
+        let regions = self.sources(id, origin, &holding, give_up).await;
+        let (mut sources, queued) = (Sources { lender: None, regions }, Instant::now());
+        let _turn = self.turn(trip, (id, origin), &mut sources).await;
         if queued.elapsed() > HOLDING_AGES {
             holding = look().await;
             if !is_wanted(&holding) {
                 return holding.is_whole();
+            } else if holding.is_readable(id) && sources.regions.first() != Some(&self.region) {
+                sources.regions.insert(0, self.region);
             }
         }
         let reads = &contents::Progress::default();
-        self.courier
-            .arrivals
-            .watch(id, reads, self.read_and_store(trip, (id, origin), sources, holding, reads))
-            .await
+        let attempt = self.read_and_store(trip, id, sources, holding, reads);
+        self.courier.arrivals.watch(id, reads, attempt).await
+    }
+
+    /// Waits for room in memory. A trip that a reader joins leaves the backlog's queue, and first looks for a lender.
+    /// Nothing that it does with its turn waits for another node's.
+    async fn turn(
+        &self,
+        trip: &Trip,
+        (id, origin): (SpanId, RegionId),
+        sources: &mut Sources,
+    ) -> Option<SemaphorePermit<'_>> {
+        let &nearest = sources.regions.first()?;
+        tokio::select! {
+            biased;
+            () = until_urgent(trip) => {}
+            turn = self.courier.backlog_turn(id) => return turn,
+        }
+        if nearest != self.region {
+            sources.lender = Box::pin(self.find_lender(id, origin, || trip.receiver_count())).await;
+        }
+        self.courier.urgent_turn(id).await
     }
 
     async fn read_and_store(
         &self,
         trip: &Trip,
-        (id, origin): (SpanId, RegionId),
-        sources: Vec<RegionId>,
+        id: SpanId,
+        sources: Sources,
         holding: SpanPresence,
         reads: &contents::Progress,
     ) -> Ending {
         let is_for_reader = trip.borrow().urgent;
-        let span = self.read_for(trip, (id, origin), sources, reads).await.map(Arc::new);
+        let span = self.read_for(trip, id, sources, reads).await.map(Arc::new);
         trip.send_modify(|progress| progress.span = Some(span.clone()));
         match span {
             Ok(_)
@@ -356,8 +379,8 @@ impl Maintenance {
     async fn read_for(
         &self,
         trip: &Trip,
-        (id, origin): (SpanId, RegionId),
-        sources: Vec<RegionId>,
+        id: SpanId,
+        Sources { lender, regions: sources }: Sources,
         reads: &contents::Progress,
     ) -> Result<CodedSpan, BlockServiceError> {
         let silent_holders = || -> BTreeSet<_> {
@@ -380,9 +403,8 @@ impl Maintenance {
                 () = reader_is_held_up => {}
             }
         }
-        if sources.first() != Some(&self.region)
-            && let Some(span) =
-                Box::pin(self.borrow_span(id, origin, || trip.receiver_count())).await
+        if let Some(lender) = lender
+            && let Some(span) = Box::pin(self.borrow_span(lender, id)).await
         {
             return Ok(span);
         }

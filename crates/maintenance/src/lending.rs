@@ -82,10 +82,7 @@ impl Maintenance {
         };
         let read = async || match from_disk().await {
             Err(setback) => match self.couriers_ahead(block.span).first() {
-                Some(&courier) => {
-                    let call = BorrowBlock { block, pages: block.span.pages() };
-                    self.get_block(courier, block, &call).await
-                }
+                Some(&courier) => self.borrow_block(courier, block).await,
                 None => Err(setback),
             },
             read => read,
@@ -95,26 +92,20 @@ impl Maintenance {
         Ok(reply(copy.ok_or(BlockServiceError::Missing).and_then(|copy| copy.slice(pages))))
     }
 
-    /// A span from a courier that comes before this node, if one can bring it. Readers leave a courier that seems to
+    /// Has a courier that comes before this node bring a span, and returns it once it has. Readers leave a courier that seems to
     /// stand still, as one does that many of them wait for, and the span would then cross twice.
-    pub async fn borrow_span(
+    ///
+    /// That courier may first wait for memory, and each span has another order of couriers. So the caller must hold none meanwhile.
+    pub async fn find_lender(
         &self,
         id: SpanId,
         origin: RegionId,
         waiting_calls: impl Fn() -> usize,
-    ) -> Option<CodedSpan> {
+    ) -> Option<NodeId> {
         let (map, step) = (self.client.map(), stall_step_for(id));
+        // The readers who came here may not have got through to it, and others will.
+        let call = FetchBlock { origin, block: id.block(0), pages: 0..1, unless_crowded: false };
         for courier in self.couriers_ahead(id).into_iter().filter(|_| id.len > SHORT_SPAN_BYTES) {
-            // The readers who came here may not have got through to it, and others will.
-            let borrow = |index| async move {
-                let (block, pages) = (id.block(index), id.pages());
-                self.get_block(
-                    courier,
-                    block,
-                    &FetchBlock { origin, block, pages, unless_crowded: false },
-                )
-                .await
-            };
             // A herd's handshakes keep that courier from answering, so then only a lost connection counts.
             let stalled = async {
                 self.urgent.until_stalled(&map, courier, step).await;
@@ -122,30 +113,39 @@ impl Maintenance {
                     pending().await
                 }
             };
-            let blocks = tokio::select! {
+            tokio::select! {
                 biased;
-                blocks = try_join_all((0..id.geometry.data()).map(borrow)) => blocks,
-                () = stalled => continue,
-            };
-            let Ok(blocks) = blocks else { continue };
-            let data = Vec::from_iter(blocks.iter().map(|block| block.data().clone()));
-            let check = move || CodedSpan::as_written(id, &data);
-            if let Ok(span) = self.urgent.compute(id.len as usize, check).await {
-                return Some(span);
+                page = self.get_pages(courier, &call) => if page.is_ok() { return Some(courier) },
+                () = stalled => {}
             }
         }
         None
     }
 
-    /// Nobody borrows from a later one, so no two wait for each other.
+    /// A span that the `lender` has brought. This begins no trip there, and has a time limit, so the caller may hold memory.
+    pub async fn borrow_span(&self, lender: NodeId, id: SpanId) -> Option<CodedSpan> {
+        let borrow = |index| self.borrow_block(lender, id.block(index));
+        let blocks = try_join_all((0..id.geometry.data()).map(borrow));
+        let blocks = timeout(TIMEOUT, blocks).await.ok()?.ok()?;
+        let data = Vec::from_iter(blocks.iter().map(|block| block.data().clone()));
+        self.urgent.compute(id.len as usize, move || CodedSpan::as_written(id, &data)).await.ok()
+    }
+
+    /// Nobody borrows from a later one, so no two wait for each other's trip for one span.
     fn couriers_ahead(&self, id: SpanId) -> Vec<NodeId> {
         let all = couriers(&self.client.map(), self.region, id).into_iter();
         let ahead = all.take_while(|&node| node != self.node);
         ahead.filter(|&node| self.mirror.can_work(node)).take(COURIERS_ASKED).collect()
     }
 
-    /// Makes a `call` for all pages of `block`, and again while that is on its way.
-    async fn get_block<C>(&self, from: NodeId, block: BlockId, call: &C) -> Result<Block, TaskError>
+    async fn borrow_block(&self, from: NodeId, block: BlockId) -> Result<Block, TaskError> {
+        let call = BorrowBlock { block, pages: block.span.pages() };
+        let (sums, data) = self.get_pages(from, &call).await?;
+        Ok(Block::check(block, sums, data)?)
+    }
+
+    /// Makes a `call` for pages, and again while they are on their way. Returns their checksums and their bytes.
+    async fn get_pages<C>(&self, from: NodeId, call: &C) -> Result<(Bytes, Bytes), TaskError>
     where
         C: Call<Reply = Result<Bytes, BlockServiceError>>,
     {
@@ -154,9 +154,7 @@ impl Maintenance {
             let ask = while_busy(|| self.urgent.call_node(&map, from, call, Bytes::new()));
             match self.while_heard(from, ask).await {
                 Err(TaskError::Disk(BlockServiceError::Pending)) => {}
-                answer => {
-                    return answer.and_then(|(sums, data)| Ok(Block::check(block, sums, data)?));
-                }
+                answer => return answer,
             }
         }
     }
