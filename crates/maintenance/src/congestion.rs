@@ -52,6 +52,18 @@ const EVENING_BYTES: f64 = 8192.0;
 /// Half of what was learned is forgotten in this long without use. A guess.
 const HALF_LIFE: Duration = Duration::from_secs(10);
 
+/// The readers' window of a node that knows nothing of the link. All nodes may ask for three times this before a probe shows
+/// the queue, which takes a link of 30 Mbit/s with eight nodes 0.8 s. After 2 s the queue would pass for a cut.
+const FIRST_AWAITED_BYTES: f64 = (128 << 10) as f64;
+
+/// By how much it grows in a round from there. The growth compounds with each probe, so this is about a doubling.
+const STARTING_GROWTH: f64 = 0.7;
+
+/// An idle readers' window goes back to this share of what the link last bore, since other nodes may begin at the same moment,
+/// and at most to so many bytes, with which a reader gets a file of the median length in two round trips.
+const RESTING_SHARE: f64 = 0.5;
+const MAX_RESTING_BYTES: f64 = (1 << 20) as f64;
+
 /// As much as a node has memory for.
 const MAX_WINDOW_BYTES: f64 = (256 << 20) as f64;
 
@@ -110,7 +122,8 @@ pub struct Congestion {
 struct Window {
     class: Class,
     bytes: f64,
-    first_bytes: f64,
+    /// What it begins with, and goes back to while it is idle.
+    resting_bytes: f64,
     least_bytes: f64,
     /// What may be asked for now. A turn is given while it is not negative.
     credit_bytes: f64,
@@ -121,8 +134,8 @@ struct Window {
     cut: Option<Instant>,
     /// See [`DRAINING_BELOW`]. It is zero while the queue is bearable.
     peak_queue: Duration,
-    /// Since when the window has been least and all probes slow, and the least of their delays.
-    in_vain: Option<(Instant, Duration)>,
+    /// Since when the window has been least and all probes slow, and the first and the least of their delays.
+    in_vain: Option<(Instant, Duration, Duration)>,
     /// See [`FOREIGN_AFTER`].
     foreign_delay: Duration,
 }
@@ -134,7 +147,7 @@ impl Congestion {
         let window = |class, first_bytes| Window {
             class,
             bytes: first_bytes,
-            first_bytes,
+            resting_bytes: first_bytes,
             least_bytes: part(256 << 10, 8 << 10),
             credit_bytes: first_bytes,
             credited: now,
@@ -145,9 +158,8 @@ impl Congestion {
             in_vain: None,
             foreign_delay: Duration::ZERO,
         };
-        // A reader gets a file of the median length in two round trips.
         let windows = [
-            window(Class::Awaited, (1 << 20) as f64),
+            window(Class::Awaited, FIRST_AWAITED_BYTES),
             window(Class::Backlog, part(1 << 20, 32 << 10)),
         ];
         let (answered, unanswered) = Default::default();
@@ -217,9 +229,11 @@ impl Congestion {
         self.answered.push_back((sent, took));
         let (round, delay) = (self.round(), self.delay_of(self.round_trip().unwrap_or(took)));
         let since = self.answered.iter().map(|&(sent, _)| sent).fold(sent, Ord::min);
+        let overdue = self.unanswered.front().map_or(Duration::ZERO, |&sent| now - sent);
+        let newest_delay = self.delay_of(took.max(overdue));
         for window in &mut self.windows {
             let bearable = window.class.bearable_delay().max(self.jitter.mul_f64(JITTERS_BORNE));
-            window.adjust((delay, since), bearable, round, now);
+            window.adjust((delay, since), newest_delay, bearable, round, now);
         }
     }
 
@@ -249,21 +263,22 @@ fn remembered(after: Duration) -> f64 {
 impl Window {
     fn add_credit(&mut self, round: Duration, now: Instant) {
         let per_s = self.bytes / round.as_secs_f64();
-        let most = self.first_bytes.min(self.bytes).max(per_s * TIMER_SLACK.as_secs_f64());
+        let most = self.resting_bytes.min(self.bytes).max(per_s * TIMER_SLACK.as_secs_f64());
         self.credit_bytes +=
             per_s * (now - std::mem::replace(&mut self.credited, now)).as_secs_f64();
         if self.credit_bytes > most {
             // Other nodes have taken the share that this one left unused.
             let idle = Duration::from_secs_f64((self.credit_bytes - most) / per_s);
-            self.bytes = self.first_bytes + (self.bytes - self.first_bytes) * remembered(idle);
+            self.bytes = self.resting_bytes + (self.bytes - self.resting_bytes) * remembered(idle);
             self.credit_bytes = most;
         }
     }
 
-    /// Acts on the `delay` of probes that were all sent `since` then.
+    /// Acts on the `delay` of probes that were all sent `since` then. The `newest_delay` is less sure, and shows a queue sooner.
     fn adjust(
         &mut self,
         (delay, since): (Duration, Instant),
+        newest_delay: Duration,
         bearable: Duration,
         round: Duration,
         now: Instant,
@@ -277,10 +292,13 @@ impl Window {
             false => Duration::ZERO,
         };
         if queue > bearable && self.bytes <= self.least_bytes {
-            let (began, least) = in_vain.map_or((now, delay), |(began, it)| (began, it.min(delay)));
+            // A long queue drains for seconds at the least rates. A delay of another's making stays as it is.
+            let in_vain = in_vain.filter(|(_, first, _)| delay + MIN_ROUND + bearable >= *first);
+            let (began, first, least) = in_vain
+                .map_or((now, delay, delay), |(began, first, it)| (began, first, it.min(delay)));
             match now - began >= FOREIGN_AFTER {
                 true => (self.foreign_delay, self.cut) = (least, None),
-                false => self.in_vain = Some((began, least)),
+                false => self.in_vain = Some((began, first, least)),
             }
         } else if queue > bearable {
             // Readers go on slowing down, since their queue is the longer one.
@@ -290,15 +308,33 @@ impl Window {
             if !is_draining && self.cut.is_none_or(|cut| since >= cut + round) {
                 let left = self.bytes * CUT * round.div_duration_f64(round + queue);
                 (self.bytes, self.cut) = (left.max(self.least_bytes), Some(now));
+                self.resting_bytes = self.resting_bytes.min(self.borne_at_rest());
             }
         } else if self.limited.is_some_and(|limited| now - limited <= round) {
             let quiet_rounds =
                 self.cut.map_or(f64::INFINITY, |cut| (now - cut).div_duration_f64(round));
             let growth = (self.class.least_growth() * (quiet_rounds / ROUNDS_TO_DOUBLE).exp2())
                 .min(self.class.most_growth());
+            // As in TCP's slow start, a small window of readers doubles until the link first shows a queue.
+            let is_starting = self.class == Class::Awaited
+                && self.bytes < MAX_RESTING_BYTES
+                && newest_delay <= self.class.bearable_delay()
+                && self.cut.is_none_or(|cut| now - cut >= HALF_LIFE);
+            let growth = if is_starting { STARTING_GROWTH } else { growth };
             let in_a_round = growth * self.bytes + EVENING_BYTES.min(LEAST_GROWTH * self.bytes);
             self.bytes =
                 (self.bytes + in_a_round * elapsed.div_duration_f64(round)).min(MAX_WINDOW_BYTES);
+            self.resting_bytes = self.resting_bytes.max(self.borne_at_rest());
+        }
+    }
+
+    /// What to rest at, if the link bears just the present window.
+    fn borne_at_rest(&self) -> f64 {
+        match self.class {
+            Class::Awaited => {
+                (self.bytes * RESTING_SHARE).clamp(FIRST_AWAITED_BYTES, MAX_RESTING_BYTES)
+            }
+            Class::Backlog => self.resting_bytes,
         }
     }
 }
@@ -333,6 +369,7 @@ mod tests {
         used: f64,
         used_for_readers: f64,
         p99_queue_ms: u128,
+        longest_queue_ms: u128,
     }
 
     const USUAL: Model =
@@ -381,8 +418,12 @@ mod tests {
             let [used_for_readers, other] = sent_bytes
                 .map(|bytes| bytes as f64 / self.mb_per_s / 1e6 / (end - half).as_secs_f64());
             let p99_queue_ms = queues[queues.len() * 99 / 100];
-            let outcome =
-                Outcome { used: used_for_readers + other, used_for_readers, p99_queue_ms };
+            let outcome = Outcome {
+                used: used_for_readers + other,
+                used_for_readers,
+                p99_queue_ms,
+                longest_queue_ms: queues[queues.len() - 1],
+            };
             println!(
                 "{} MB/s, {} ms, {} nodes: {outcome:.2?}",
                 self.mb_per_s, self.round_trip_ms, self.nodes
@@ -411,6 +452,14 @@ mod tests {
     fn the_backlog_of_all_nodes_gives_way_to_the_readers_of_one() {
         let outcome = Model { awaited: 1, ..USUAL }.run();
         assert!(outcome.used_for_readers > 0.6 && outcome.p99_queue_ms <= 100, "{outcome:?}");
+    }
+
+    #[test]
+    fn readers_who_begin_on_all_nodes_at_once_do_not_make_a_slow_link_look_cut() {
+        for (mb_per_s, nodes) in [(3.75, 8), (6.25, 8), (12.5, 14)] {
+            let outcome = Model { mb_per_s, nodes, awaited: nodes, ..USUAL }.run();
+            assert!(outcome.longest_queue_ms < 1500 && outcome.used > 0.7, "{outcome:?}");
+        }
     }
 
     #[test]

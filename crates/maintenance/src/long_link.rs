@@ -38,6 +38,9 @@ const LATE_TIMER: Duration = Duration::from_millis(2);
 /// After this long another node is probed instead.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A link from which bytes came within this long is not cut. It is as long as a node's heartbeats may be missed.
+const MOVING_WITHIN: Duration = Duration::from_secs(2);
+
 /// The links from all other regions.
 #[derive(Default)]
 pub struct LongLinks(Mutex<BTreeMap<RegionId, Arc<LongLink>>>);
@@ -55,6 +58,8 @@ struct State {
     probed: VecDeque<NodeId>,
     /// For how long this node has been seen to stand still, in all.
     stalled: Duration,
+    /// When a piece last arrived.
+    moved: Option<Instant>,
 }
 
 /// Those who wait for a lock of tokio's get it in the order in which they came.
@@ -77,6 +82,11 @@ pub struct Onlookers<'a, F> {
 }
 
 impl LongLink {
+    /// Whether this node's own reads are arriving. The other region's heartbeats may be queued behind them.
+    pub fn is_moving(&self) -> bool {
+        self.state.lock().moved.is_some_and(|it| it.elapsed() < MOVING_WITHIN)
+    }
+
     /// The most that a batch of short spans should have, if that is less than usual.
     pub fn batch_bytes(&self) -> Option<usize> {
         let congestion = &self.state.lock().congestion;
@@ -95,7 +105,8 @@ impl Maintenance {
         let new = || {
             let nodes = self.client.map().nodes_in(self.region, NodeKind::Storage).count();
             let congestion = Congestion::new(nodes, Instant::now());
-            let state = State { congestion, probed: VecDeque::new(), stalled: Duration::ZERO };
+            let state =
+                State { congestion, probed: VecDeque::new(), stalled: Duration::ZERO, moved: None };
             Arc::new(LongLink { from, state: state.into(), lines: Default::default() })
         };
         self.links.0.lock().entry(from).or_insert_with(new).clone()
@@ -125,6 +136,7 @@ impl Maintenance {
             let (mut pieces, mut all) = (asked.map(read).buffered(usize::MAX), Vec::new());
             while let Some(piece) = pieces.try_next().await? {
                 self.courier.arrivals.count(piece.data().len() as u64);
+                self.link_from(from).state.lock().moved = Some(Instant::now());
                 if piece.data().len() == len {
                     return Ok(piece.data().clone());
                 }
@@ -233,7 +245,7 @@ impl Maintenance {
         let answer = peer.call_within(PROBE_TIMEOUT, &question);
         self.client.env().spawn(async move {
             let answer: Result<_, RpcError> = answer.await;
-            let State { congestion, probed, stalled: by_now } = &mut *link.state.lock();
+            let State { congestion, probed, stalled: by_now, .. } = &mut *link.state.lock();
             match answer {
                 Ok(_) if has_to_dial => {}
                 Ok(_) => congestion.handle_answer(sent, *by_now - stalled, Instant::now()),

@@ -130,14 +130,16 @@ impl VolumeCache {
 
 impl Maintenance {
     /// A replica that misses most of another region may have lost its own route there. Those nodes
-    /// then count as silent only if the other replicas here that answer miss them too.
+    /// then count as silent only if the other replicas here that answer miss them too, and no bytes are arriving from there.
     async fn doubt_silence_abroad(&self, Changes { silent, .. }: &mut Changes) {
         let map = self.client.map();
         let mut doubted = BTreeSet::new();
         for region in map.region_ids().filter(|&region| region != self.region) {
             let nodes = map.nodes_in(region, NodeKind::Storage).map(|(id, _)| id);
             let (missed, heard): (Vec<_>, Vec<_>) = nodes.partition(|id| silent.contains(id));
-            if missed.len() > heard.len() {
+            if missed.len() > heard.len() && self.link_from(region).is_moving() {
+                silent.retain(|node| !missed.contains(node));
+            } else if missed.len() > heard.len() {
                 doubted.extend(missed);
             }
         }

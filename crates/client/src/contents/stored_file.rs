@@ -1,21 +1,22 @@
 //! Gets part of one span of a saved file from wherever it is: this region's disks, or failing that,
 //! another region's, by way of a courier.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tidewater_blocks::{Piece, pieces};
 use tidewater_protocol::block::{BlockServiceError, SpanId};
-use tidewater_protocol::fetch::couriers;
+use tidewater_protocol::fetch::{GetCopyRate, couriers};
 use tidewater_protocol::slice::SliceKey;
 use tidewater_protocol::volume::{Geometry, Volume};
-use tidewater_protocol::{FileId, Layout, NodeId, RpcError};
-use tokio::time::{Instant, sleep_until};
+use tidewater_protocol::{ClusterMap, FileId, Layout, NodeId, RpcError};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{BlockError, BlockIo, STALL_STEP};
+use super::{BlockError, BlockIo, Progress, STALL_STEP};
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
 
@@ -71,7 +72,7 @@ impl StoredFile {
         }
         let mut is_first = true;
         loop {
-            let round = self.round(&io, number, range.clone(), is_first, deadline);
+            let round = self.round((&io, &progress), number, range.clone(), is_first, deadline);
             match progress.wait(deadline, self.client.timeout, round).await.transpose()? {
                 Some(Ok(stretches)) => return Ok(stretches),
                 // The first round may have gone by a mirror alone.
@@ -101,7 +102,7 @@ impl StoredFile {
 
     async fn round(
         &self,
-        io: &BlockIo,
+        (io, progress): (&BlockIo, &Progress),
         number: usize,
         range: Range<usize>,
         is_first: bool,
@@ -127,7 +128,7 @@ impl StoredFile {
         }
         Ok(match here {
             Err(miss) if self.client.map().region_ids().count() > 1 && span.is_valid() => {
-                let fetched = Box::pin(self.fetch(io, span, range)).await;
+                let fetched = Box::pin(self.fetch((io, progress), span, range, deadline)).await;
                 fetched.map_err(|abroad| if abroad == Miss::Lost { miss } else { abroad })
             }
             settled => settled,
@@ -154,14 +155,15 @@ impl StoredFile {
     /// Asks the first courier that answers. Every reader in the region finds the same one.
     async fn fetch(
         &self,
-        io: &BlockIo,
+        (io, progress): (&BlockIo, &Progress),
         span: SpanId,
         range: Range<usize>,
+        deadline: Instant,
     ) -> Result<Vec<Bytes>, Miss> {
         let (mut miss, map) = (Miss::OutOfReach, self.client.map());
         let couriers = couriers(&map, self.client.region(), span);
         let has_second = couriers.len() > 1;
-        for (rank, courier) in couriers.into_iter().enumerate() {
+        for (rank, &courier) in couriers.iter().enumerate() {
             let fetching =
                 pieces(span, range.clone()).map(|piece| self.fetch_piece(io, courier, span, piece));
             let fetched = tokio::select! {
@@ -169,6 +171,7 @@ impl StoredFile {
                 fetched = try_join_all(fetching) => fetched,
                 // Only the first is left, or all would be in turn when this machine's own link is slow.
                 () = io.until_stalled(&map, courier, STALL_STEP), if rank == 0 && has_second => continue,
+                never = self.follow_link(io, &map, &couriers[..=rank], progress, deadline) => match never {},
             };
             match fetched {
                 Ok(stretches) => {
@@ -182,6 +185,30 @@ impl StoredFile {
             }
         }
         Err(miss)
+    }
+
+    /// Tells `progress` while bytes reach any of the `couriers` from abroad, so that a span which waits for its share of a full
+    /// link is not given up. A later courier borrows from an earlier one. A trip ends by itself if its own bytes stand still.
+    async fn follow_link(
+        &self,
+        io: &BlockIo,
+        map: &ClusterMap,
+        couriers: &[NodeId],
+        progress: &Progress,
+        deadline: Instant,
+    ) -> Infallible {
+        let period = (self.client.timeout / 4).max(MIN_POLL_INTERVAL);
+        let is_copying = async |&node: &NodeId| {
+            let Ok(peer) = io.peer(map, node, 0) else { return false };
+            matches!(timeout(period, peer.call(&GetCopyRate)).await, Ok(Ok(1..)))
+        };
+        sleep(deadline.saturating_duration_since(Instant::now()).saturating_sub(period)).await;
+        loop {
+            if join_all(couriers.iter().map(|it| is_copying(it))).await.contains(&true) {
+                progress.note(Instant::now());
+            }
+            sleep(period).await;
+        }
     }
 
     /// The caller's deadline bounds this.
