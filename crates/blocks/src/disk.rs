@@ -20,6 +20,7 @@ use tidewater_protocol::{ClusterId, DiskId, Time, VolumeId};
 use crate::epochs::Epochs;
 use crate::file_system::forgive;
 use crate::generation::GenerationFile;
+use crate::held::Held;
 use crate::kept::Kept;
 use crate::pages::Extent;
 use crate::space::Space;
@@ -48,6 +49,7 @@ pub struct Disk {
     files: Arc<dyn FileSystem>,
     store: Store,
     kept: Kept,
+    held: Held,
     epochs: Epochs,
     generation: GenerationFile,
     space: Space,
@@ -91,6 +93,7 @@ impl Disk {
             files,
             store,
             kept,
+            held: Held::default(),
             epochs,
             generation,
             space,
@@ -120,6 +123,10 @@ impl Disk {
 
     /// Durably notes that it has run for one such `period` since the last call, and gives up the kept blocks whose time is up.
     pub fn tick(&self, period: Duration) -> Result<(), BlockServiceError> {
+        for some in self.held.tick(period).chunks(ERASED_AT_ONCE) {
+            let _turns = self.lock(some.iter().copied());
+            self.remove(&Vec::from_iter(some.iter().copied().filter(|&it| self.held.is_due(it))))?;
+        }
         self.attempt(|| self.kept.tick(period, &self.space))
     }
 
@@ -305,6 +312,7 @@ impl Disk {
 
     /// Makes a block that is there durable, and checks its writer's epoch again.
     fn acknowledge(&self, block: BlockId, epoch: Epoch) -> Result<(), BlockServiceError> {
+        self.held.release(block, &self.space);
         self.attempt(|| self.store.sync_block(block))?;
         self.generation.note_write();
         *self.acknowledged.lock().entry(block.span.volume).or_default() += 1;
@@ -364,15 +372,20 @@ impl Disk {
         Block::check(block, sums, data)
     }
 
+    /// The same, as the device has it. The page cache may still have a sound copy of a block that has rotted there.
+    pub fn read_from_device(&self, block: BlockId) -> Result<Block, BlockServiceError> {
+        let (sums, data) = self.read_waiting(block, block.span.pages(), Wait::Always)?;
+        Block::check(block, sums, data)
+    }
+
     /// Checks a whole block, as the device has it, against its span's digest. Returns whether the record of where it is had to be mended.
     pub fn scrub(&self, id: BlockId) -> Result<bool, BlockServiceError> {
-        let (sums, data) = self.read_waiting(id, id.span.pages(), Wait::Always)?;
-        let block = Block::check_authentic(id, sums, data)?;
+        let block = self.read_from_device(id)?.authenticate()?;
         let _turn = self.lock([id]);
         self.attempt(|| self.store.keep_listed(&block))
     }
 
-    /// Durably erases those of `blocks` that are there.
+    /// Durably erases those of `blocks` that are there. It needs no room: see [`Held`].
     pub fn erase(&self, blocks: &[BlockId]) -> Result<(), BlockServiceError> {
         let blocks: BTreeSet<_> = blocks.iter().copied().filter(|it| it.is_valid()).collect();
         let volumes: BTreeSet<_> = blocks.iter().map(|block| block.span.volume).collect();
@@ -383,13 +396,34 @@ impl Disk {
         let is_slow = keeps && self.store.spins.load(Relaxed);
         for some in blocks.chunks(if is_slow { COPIED_AT_ONCE } else { ERASED_AT_ONCE }) {
             let _turns = self.lock(some.iter().copied());
-            if keeps {
-                self.keep(some)?;
+            let some = Vec::from_iter(some.iter().copied().filter(|&it| !self.held.contains(it)));
+            match if keeps { self.keep(&some) } else { Ok(()) } {
+                Err(BlockServiceError::Full) => self.hold(&some)?,
+                kept => kept.and_then(|()| self.remove(&some))?,
             }
-            let gone = |block| self.space.give_back(block);
-            self.attempt(|| self.store.remove(some, gone))?;
         }
         volumes.into_iter().try_for_each(|volume| self.attempt(|| self.store.sync_volume(volume)))
+    }
+
+    /// The caller holds their locks.
+    fn remove(&self, blocks: &[BlockId]) -> Result<(), BlockServiceError> {
+        let gone = |block| {
+            self.held.release(block, &self.space);
+            self.space.give_back(block);
+        };
+        self.attempt(|| self.store.remove(blocks, gone))
+    }
+
+    /// Keeps those of `blocks` that are there in their places, which needs no room. The caller holds their locks.
+    fn hold(&self, blocks: &[BlockId]) -> Result<(), BlockServiceError> {
+        // Part of the next tick has passed already, and must not count.
+        let time = self.kept.keep_for.into_iter().chain(self.kept.tick_period()).sum();
+        for &id in blocks {
+            if self.attempt(|| self.store.contains(id))? {
+                self.held.hold(id, time, &self.space);
+            }
+        }
+        Ok(())
     }
 
     /// Durably keeps those of `blocks` that are there. The caller holds their locks.
@@ -486,7 +520,7 @@ impl Disk {
         self.attempt(|| self.store.sync_volume(volume))?;
         // A directory that has been unmounted looks empty, and that is not the same thing.
         self.usage()?;
-        blocks.retain(|&block| Some(block) > after);
+        blocks.retain(|&block| Some(block) > after && !self.held.contains(block));
         blocks.sort_unstable();
         let more = blocks.len() > Listing::MAX_BLOCKS;
         blocks.truncate(Listing::MAX_BLOCKS);

@@ -174,16 +174,19 @@ impl Kept {
         Ok(())
     }
 
-    /// If a crash leaves two uptimes, the higher counts.
+    /// A rename needs no new inode, so time passes on a full device too. If there are two uptimes, the higher counts.
     fn advance(&self, period: Duration) -> io::Result<Duration> {
         let mut clock = self.clock.lock();
-        let name = format!("{UPTIME}{}", (clock.uptime + period).as_millis());
-        self.files.create(&format!("{DIR}/{name}"))?.sync()?;
+        let path = format!("{DIR}/{UPTIME}{}", (clock.uptime + period).as_millis());
+        let mut names = self.files.list(DIR)?.into_iter().filter(|it| it.starts_with(UPTIME));
+        match names.next() {
+            Some(old) => self.files.rename(&format!("{DIR}/{old}"), &path)?,
+            None => self.files.create(&path)?.sync()?,
+        }
         self.files.sync_dir(DIR)?;
         clock.uptime += period;
-        for old in self.files.list(DIR)?.iter().filter(|it| it.starts_with(UPTIME) && **it != name)
-        {
-            self.files.remove(&format!("{DIR}/{old}"))?;
+        for old in names.map(|it| format!("{DIR}/{it}")).filter(|it| *it != path) {
+            self.files.remove(&old)?;
         }
         Ok(clock.uptime)
     }

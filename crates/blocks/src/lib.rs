@@ -19,6 +19,7 @@ mod generation;
 #[cfg(target_arch = "x86_64")]
 mod gfni;
 mod hash_tree;
+mod held;
 mod identity;
 mod kept;
 mod layout;

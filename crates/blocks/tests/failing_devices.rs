@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::channel;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tempfile::tempdir;
@@ -20,6 +21,7 @@ use tidewater_protocol::{ClusterId, DiskId, FileId, VolumeId};
 
 #[derive(PartialEq, Eq)]
 enum Event {
+    Write,
     Sync,
     Uncache,
 }
@@ -67,7 +69,7 @@ impl FileSystem for Hooked<LocalDirectory> {
 
 impl WrittenFile for Hooked<Box<dyn WrittenFile>> {
     fn write_at(&mut self, offset: usize, stretches: &[&[u8]]) -> io::Result<()> {
-        self.0.write_at(offset, stretches)
+        self.1(Event::Write).and_then(|()| self.0.write_at(offset, stretches))
     }
     fn punch(&mut self, range: Range<usize>) -> io::Result<()> {
         self.0.punch(range)
@@ -148,4 +150,33 @@ fn a_device_that_is_slow_to_fail_does_not_pass_for_sound_meanwhile() {
             [Some(BlockServiceError::Broken); 2]
         );
     });
+}
+
+#[test]
+fn a_full_device_keeps_erased_blocks_in_their_places_and_frees_them_in_time() {
+    let (dir, is_full) = (tempdir().unwrap(), Arc::new(AtomicBool::new(false)));
+    let refuses = is_full.clone();
+    let disk = open(dir.path(), move |event| match event == Event::Write && refuses.load(SeqCst) {
+        true => Err(io::ErrorKind::StorageFull.into()),
+        false => Ok(()),
+    });
+    let disk = disk.keeping_erased(Some(Duration::from_secs(64)));
+    let ([gone, wanted], period) = ([0, 1].map(block), disk.tick_period().unwrap());
+    [&gone, &wanted].into_iter().for_each(|it| disk.write(it, Epoch(1)).unwrap());
+    let listed = || disk.list(VolumeId(5), None).unwrap().blocks;
+
+    is_full.store(true, SeqCst);
+    disk.erase(&[gone.id(), wanted.id()]).unwrap();
+    is_full.store(false, SeqCst);
+    let usage = disk.usage().unwrap();
+    assert!(listed().is_empty() && usage.kept_bytes == usage.used_bytes && usage.used_bytes > 0);
+    disk.confirm(wanted.id(), Epoch(1)).unwrap();
+
+    (0..64).for_each(|_| disk.tick(period).unwrap());
+    assert_eq!(disk.read_even_if_erased(gone.id()).as_ref(), Ok(&gone));
+    disk.tick(period).unwrap();
+    assert_eq!(disk.read_even_if_erased(gone.id()), Err(BlockServiceError::Missing));
+    assert_eq!((listed(), disk.read_block(wanted.id())), (vec![wanted.id()], Ok(wanted)));
+    let left = disk.usage().unwrap();
+    assert_eq!((left.kept_bytes, left.used_bytes), (0, usage.used_bytes / 2));
 }

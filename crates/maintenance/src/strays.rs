@@ -12,7 +12,8 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_protocol::block::{BlockId, BlockServiceError, SpanId};
+use tidewater_blocks::Block;
+use tidewater_protocol::block::{BlockId, BlockServiceError, SpanId, VerifyBlock};
 use tidewater_protocol::losses::ReportLosses;
 use tidewater_protocol::registry::ConfirmSite;
 use tidewater_protocol::volume::{DiskAt, Epoch, Site};
@@ -206,7 +207,7 @@ impl Maintenance {
         let holding = self.holding(block.span, self.region).await;
         if holding.is_whole()
             && let Some(&replacement) = site.disks.get(usize::from(block.index))
-            && let read = self.read_authentic(replacement, block, Lane::Background)
+            && let read = self.read_from_device(replacement, block)
             && self.pace.behind_users(disk, block.span, read).await.is_ok()
         {
             return Need::Redundant;
@@ -216,6 +217,12 @@ impl Maintenance {
         } else {
             Need::Wanted
         }
+    }
+
+    /// Reads a block for which another copy is to be erased. Verifying it first drops what its node has cached of it.
+    async fn read_from_device(&self, at: DiskAt, block: BlockId) -> Result<Block, TaskError> {
+        self.ask(at.node, VerifyBlock { disk: at.disk, block }).await?;
+        self.read_authentic(at, block, Lane::Background).await
     }
 
     /// Erases strays whose spans were seen whole on the site of `epoch`, if that is still the site.
