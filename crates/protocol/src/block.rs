@@ -328,7 +328,8 @@ pub struct ListBlocks {
 }
 call!(ListBlocks => Result<Listing, BlockServiceError>);
 
-/// Asks a storage node in which volumes, from this one on, its disks have blocks. Each comes with the geometry of one of those.
+/// Asks a storage node in which volumes its disks may have blocks. From this one on, each comes with the geometry of one of those.
+/// The registry knows that of the earlier ones, which are not looked into, and come with [`Geometry::of`] their numbers.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListVolumes(pub VolumeId);
 call!(ListVolumes => Vec<(VolumeId, Geometry)>);

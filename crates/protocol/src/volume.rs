@@ -28,6 +28,12 @@ impl Geometry {
     /// Every geometry, the narrowest first.
     pub const ALL: [Geometry; 3] = [Geometry::Copies, Geometry::Narrow, Geometry::Wide];
 
+    /// The geometry of a volume that is opened from format level 3 on. A registry that goes back to a backup may give a number
+    /// out again while the disks with its blocks are silent, and those blocks must still fit.
+    pub const fn of(volume: VolumeId) -> Geometry {
+        Geometry::ALL[volume.0 as usize % Geometry::ALL.len()]
+    }
+
     /// How many blocks hold the span's own bytes. They come first.
     pub const fn data(self) -> usize {
         match self {

@@ -84,9 +84,11 @@ impl Storage {
         ListVolumes(from): ListVolumes,
     ) -> Result<Vec<(VolumeId, Geometry)>, RpcError> {
         let list = move |disk: &Disk| {
-            let (volumes, mut found) =
-                (disk.volumes()?.into_iter().filter(|&it| it >= from), Vec::new());
-            for volume in volumes.take(ListVolumes::MAX_PER_DISK) {
+            let (earlier, volumes): (Vec<_>, _) =
+                disk.volumes()?.into_iter().partition(|&it| it < from);
+            let earlier = earlier.into_iter().take(ListVolumes::MAX_PER_DISK);
+            let mut found = Vec::from_iter(earlier.map(|it| (it, Geometry::of(it))));
+            for volume in volumes.into_iter().take(ListVolumes::MAX_PER_DISK) {
                 found.extend(
                     disk.list(volume, None)?.blocks.last().map(|it| (volume, it.span.geometry)),
                 );
@@ -248,7 +250,7 @@ impl Storage {
 
     async fn verify(self: Arc<Self>, _: Context, call: VerifyBlock) -> Answer<Option<u32>> {
         let work = move |disk: &Disk| {
-            let read = disk.read_block(call.block)?;
+            let read = disk.read_from_device(call.block)?;
             Ok(read.authenticate().ok().and_then(|block| block.crc32c_of_text()))
         };
         Ok(self.on_disk(call.disk, Urgency::Read, work).await)

@@ -101,7 +101,10 @@ pub struct Catalog {
     /// Indexed by id. Each volume comes with the version of the catalog that last changed it.
     volumes: Vector<(u64, Arc<Volume>)>,
     by_version: OrdMap<u64, VolumeId>,
+    /// The volumes that have a site, in the order of their ids.
     by_geometry: [Arc<Vec<VolumeId>>; Geometry::ALL.len()],
+    /// Those that have none in any region. Most were opened only to reach a number of another geometry.
+    unused: [OrdSet<VolumeId>; Geometry::ALL.len()],
     recent: RecentEdits,
     loads: GenericHashMap<DiskId, Arc<Load>, FixedState, DefaultSharedPtr>,
     /// How many sites there are of each kind.
@@ -360,8 +363,15 @@ impl Catalog {
 
     fn insert(&mut self, version: u64, volume: Arc<Volume>) {
         let id = volume.id;
+        let (used, unused) = (
+            &mut self.by_geometry[volume.geometry as usize],
+            &mut self.unused[volume.geometry as usize],
+        );
+        set_member(unused, id, volume.sites.is_empty());
+        if let (Err(position), false) = (used.binary_search(&id), volume.sites.is_empty()) {
+            Arc::make_mut(used).insert(position, id);
+        }
         if id == self.next_id() {
-            Arc::make_mut(&mut self.by_geometry[volume.geometry as usize]).push(id);
             self.volumes.push_back((version, volume));
         } else {
             let (old_version, _) = self.volumes.set(id.0 as usize, (version, volume));
@@ -431,6 +441,10 @@ impl Catalog {
 
     pub(super) fn volumes_of(&self, geometry: Geometry) -> &[VolumeId] {
         &self.by_geometry[geometry as usize]
+    }
+
+    pub(super) fn unused(&self, geometry: Geometry) -> &OrdSet<VolumeId> {
+        &self.unused[geometry as usize]
     }
 
     /// How many volumes of `geometry` have a site in `region`.

@@ -13,6 +13,7 @@ mod disks;
 mod drains;
 mod forgotten;
 mod losses;
+mod numbers;
 mod plan;
 mod pool;
 mod racks;

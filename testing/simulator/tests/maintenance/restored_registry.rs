@@ -75,19 +75,6 @@ fn the_files_of_another_set_are_found_in_volumes_that_it_has_forgotten() {
 }
 
 #[test]
-fn they_are_called_lost_if_no_disk_could_say_so_before_the_numbers_were_given_out_again() {
-    run(0..1, two_sets(1, 5), async |shelf| {
-        let backup = back_up_registry(shelf).await;
-        save_in_new_volumes(shelf).await?;
-        shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ListVolumes));
-        restore(shelf.cluster, backup).await;
-        pass_s(90).await;
-        until_health(shelf, EAST, |it| it.lost_spans as usize == usize::from(FILES)).await
-    });
-}
-
-#[test]
-#[should_panic = "bug 4144"]
 fn they_can_be_read_once_the_disks_do_say_so() {
     run(0..1, two_sets(1, 5), async |shelf| {
         let backup = back_up_registry(shelf).await;
@@ -98,8 +85,8 @@ fn they_can_be_read_once_the_disks_do_say_so() {
         pass_s(90).await;
         shelf.world.mend(silence);
         pass_s(60).await;
-        read_files(shelf).await.expect("bug 4144");
-        Ok(())
+        read_files(shelf).await?;
+        until_health(shelf, EAST, |it| it.lost_spans == 0).await
     });
 }
 
