@@ -62,6 +62,10 @@ impl<M> Group<M> {
         self.contents.try_read().map(|contents| self.show(&contents, read)).transpose()
     }
 
+    pub fn read_applied_time(&self) -> Option<Time> {
+        self.contents.read().as_ref().map(|it| it.applied.time)
+    }
+
     fn show<R>(
         &self,
         contents: &Option<Contents<M>>,

@@ -203,6 +203,12 @@ impl<M: Machine> Host<M> {
         self.for_reader(group)?.try_read(read)
     }
 
+    /// The time of the last command that the group's state has, or zero if there is none to read. On a learner that can be later
+    /// than the log time that [`Host::read`] shows, which stays behind what a power cut could take back.
+    pub fn applied_time(&self, group: GroupId) -> Time {
+        self.0.shared.group(group).ok().and_then(|it| it.read_applied_time()).unwrap_or_default()
+    }
+
     /// Whether [`Host::read`] would now have to wait, and its thread with it.
     pub fn is_applying(&self, group: GroupId) -> bool {
         self.0.shared.group(group).is_ok_and(|group| group.contents.is_locked_exclusive())

@@ -116,7 +116,8 @@ async fn await_change(
             Ok(has_changed(state, dir, since)?.then_some(now))
         });
         if let Some(time) = look.await? {
-            // A learner applies a change before its region shows it.
+            // A learner applies a change before its region shows it, and even before its own log time does.
+            let time = time.max(node.host.applied_time(shard.into()));
             return if node.is_primary() { Ok(()) } else { node.until_visible(time).await };
         }
         if timeout_at(deadline, subscription.changed()).await != Ok(true) {

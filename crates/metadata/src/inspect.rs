@@ -64,11 +64,13 @@ impl Node {
         fill: impl Fn(&G::Machine, &dyn State, &mut Inspection) -> Result<Option<Time>, KvError>,
     ) -> Result<Rows, RpcError> {
         self.bring_to(group, seen).await?;
-        self.read_until(group, TIMEOUT, |machine, state, now| {
+        let read = self.read_until(group, TIMEOUT, |machine, state, now| {
             let mut page = Inspection::new(from.clone());
             let filled = (now >= seen).then(|| fill(machine, state, &mut page));
             Ok(filled.transpose()?.map(|oldest_intent| page.finish(now, oldest_intent)))
-        })
-        .await
+        });
+        // A learner's rows can be later than its log time, and the next page must not come from a replica that is behind them.
+        let rows = read.await?;
+        Ok(Rows { time: rows.time.max(self.host.applied_time(group.id())), ..rows })
     }
 }

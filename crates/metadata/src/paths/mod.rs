@@ -241,7 +241,7 @@ impl Node {
     }
 }
 
-/// What the coordinator's `state`, which is of that `time`, has along `names`.
+/// What the coordinator's `state` has along `names`. The state may be later than `time`, so each link says since when it holds.
 fn trace_in(
     state: &dyn State,
     time: Time,
@@ -251,7 +251,7 @@ fn trace_in(
     let links = coordinator::trace(state, names)?;
     let siblings = match &links[..] {
         [.., parent, _] if with_siblings && links.len() == names.len() => {
-            coordinator::first_children(state, parent.id)?
+            coordinator::first_children(state, parent.id, time)?
         }
         _ => Vec::new(),
     };

@@ -282,10 +282,21 @@ pub fn trace(state: &dyn State, names: &[Name]) -> Result<Vec<Link>, KvError> {
     Ok(links)
 }
 
-/// The directories in `parent`, or as many as are cheap to read on the off chance.
-pub fn first_children(state: &dyn State, parent: DirId) -> Result<Vec<(Name, DirId)>, KvError> {
+/// The directories that were in `parent` at `time`, under its present permissions, or as many as are cheap to read on the off
+/// chance. A learner's `state` can be later than the time that it shows, so one that has moved here since is left out.
+pub fn first_children(
+    state: &dyn State,
+    parent: DirId,
+    time: Time,
+) -> Result<Vec<(Name, DirId)>, KvError> {
     const MAX_CHILDREN: usize = 128;
-    children(state, parent, &None, MAX_CHILDREN)
+    if existing(state, parent)?.changed > time {
+        return Ok(Vec::new());
+    }
+    let rows = CHILDREN.scan(state, &parent, &None::<Name>).take(MAX_CHILDREN);
+    rows.filter(|row| !row.as_ref().is_ok_and(|(_, child)| child.time > time))
+        .map(|row| row.map(|((_, name), child)| (name, child.value)))
+        .collect()
 }
 
 /// The first `limit` directories in `parent` whose names come after `after`.
