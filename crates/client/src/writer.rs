@@ -42,6 +42,10 @@ const PROMPT_SAVES: usize = 4;
 /// A file of up to this length is published without a question about quotas, by a client whose last save had room.
 const UNASKED_BYTES: u64 = 2 << 20;
 
+/// An id that is older than this is dated anew before its first use. A shard refuses ids by their age, after a day or so, and a
+/// job may open its result days before it writes to it. Any short time will do: this one spares quick writers a request.
+const FRESH_ID_AGE: Duration = Duration::from_secs(5);
+
 /// A file that is being written. Dropping it saves nothing, and gives back the room of what it has stored.
 #[must_use = "a file is saved only by `close`"]
 pub struct Writer {
@@ -76,6 +80,8 @@ pub struct Writer {
     is_over_quota: bool,
     /// How long it waited for its turn before it stored its first block, once it has asked.
     waited_for_turn: Option<Duration>,
+    /// When it was opened, unless its caller has chosen its id, and begins again by itself if that is too old.
+    opened_at: Option<Instant>,
 }
 
 impl Client {
@@ -101,7 +107,7 @@ impl Client {
         not_before: Time,
     ) -> Result<Writer> {
         let writer = self.plain().begin_writer(path, onto, secret, not_before).await?;
-        Ok(Writer { asks_quotas_of: None, ..writer })
+        Ok(Writer { asks_quotas_of: None, opened_at: None, ..writer })
     }
 
     /// Takes up a save that another client has left [in doubt](Writer::in_doubt), or has
@@ -135,6 +141,7 @@ impl Client {
             asks_quotas_of: None,
             is_over_quota: false,
             waited_for_turn: None,
+            opened_at: None,
         })
     }
 
@@ -258,6 +265,7 @@ impl Writing<'_> {
             asks_quotas_of: Some((place.dir.id, place.name.clone())),
             is_over_quota: false,
             waited_for_turn: None,
+            opened_at: Some(Instant::now()),
         })
     }
 
@@ -319,7 +327,7 @@ fn link_to(target: &[u8]) -> Result<NewContents, FsError> {
 }
 
 impl Writer {
-    /// The id that the file will have.
+    /// The id that the file will have. Its date may still change until the first block is sent, or the file is saved.
     pub fn id(&self) -> FileId {
         self.id
     }
@@ -499,13 +507,14 @@ impl Writer {
         self
     }
 
-    /// Fails if a file of `len` bytes is known not to fit in its quotas or in the region, so that none of it is stored in vain.
-    /// Nothing is reserved.
+    /// Fails if a file of `len` bytes is known not to fit in its quotas or in the region, or the primary to be out of reach, so that
+    /// none of it is stored in vain. Nothing is reserved.
     pub async fn expect(&mut self, len: u64) -> Result<()> {
         if len <= UNASKED_BYTES {
             return Ok(());
         }
         if let Some((dir, name)) = self.asks_quotas_of.clone() {
+            Box::pin(crate::outlook::require_primary(&self.client, dir)).await?;
             Box::pin(self.require_room(dir, name, Amount { bytes: len, files: 0 })).await?;
         }
         Box::pin(crate::outlook::require_room_in_region(&self.client, len)).await
@@ -532,7 +541,39 @@ impl Writer {
             let turn = Box::pin(self.client.await_turn(self.id.home())).await;
             self.upload.end_step(turn.map(|waited| self.waited_for_turn = Some(waited)))?;
         }
+        if self.upload.is_unsent() {
+            // A job that has been at work for long may well close its file after the outage, and must not lose it now.
+            let is_new = self.opened_at.is_some_and(|it| it.elapsed() < self.client.timeout);
+            self.upload.begin_step()?;
+            let ready = match self.upload.stays_unsent(bytes.len()).await {
+                Ok(false) => Box::pin(self.before_first_block(is_new)).await,
+                stays => stays.map(drop),
+            };
+            self.upload.end_step(ready)?;
+        }
         self.upload.write(bytes).await
+    }
+
+    /// Dates the id. If the save `is_near`, it first fails in an outage, since giving blocks up needs the primary too: a
+    /// script that repeats a refused `put` would fill the region.
+    async fn before_first_block(&mut self, is_near: bool) -> Result<()> {
+        if let Some((dir, _)) = self.asks_quotas_of.as_ref().filter(|_| is_near) {
+            crate::outlook::require_primary(&self.client, *dir).await?;
+        }
+        self.date_id().await;
+        Ok(())
+    }
+
+    /// Gives an old id the present date, unless a block or a save has used it.
+    async fn date_id(&mut self) {
+        let is_used = !self.upload.is_unsent() || self.upload.tenure.may_be_saved.load(SeqCst);
+        if !is_used && self.opened_at.is_some_and(|it| it.elapsed() >= FRESH_ID_AGE) {
+            // Without an answer the client's own reckoning does, and the save meets the trouble.
+            _ = self.client.with_timeout(FRESH_ID_AGE.min(self.client.timeout)).refresh_map().await;
+            let born = self.client.now().max(self.id.born());
+            self.id = FileId::new(self.id.home(), born, self.secret.key.id_part());
+            self.upload.set_file(self.id, self.secret.key);
+        }
     }
 
     /// Fails if the save would not fit in the quotas of `dir`, even with the history that would give way to it.
@@ -567,6 +608,7 @@ impl Writer {
     /// Waits until all that has been written is stored. More can be written, but each call ends a span, and a file can
     /// have only [`MAX_SPANS`](tidewater_protocol::MAX_SPANS).
     pub async fn flush(&mut self) -> Result<()> {
+        Box::pin(self.date_id()).await;
         self.upload.flush().await
     }
 
@@ -633,6 +675,10 @@ impl Writer {
     }
 
     async fn finish_upload(&mut self) -> Result<NewContents> {
+        if self.upload.is_unsent() {
+            let has_blocks = self.upload.len() > MAX_INLINE_BYTES as u64;
+            Box::pin(self.before_first_block(has_blocks)).await?;
+        }
         let own = self.upload.finish().await?;
         match &self.patch {
             Some(patch) => Ok(patch.apply(self.id, own).ok_or(FsError::Invalid)?),
@@ -783,6 +829,10 @@ impl Writer {
         self.require_whole()?;
         let began = Instant::now();
         let mut contents = match self.contents.take() {
+            Some(contents @ NewContents::Inline { .. }) => {
+                Box::pin(self.date_id()).await;
+                contents
+            }
             Some(contents) => contents,
             None => self.finish_upload().await?,
         };

@@ -80,6 +80,24 @@ impl Upload {
         }
     }
 
+    /// Whether no block has its file's id yet, even after so many more bytes.
+    pub async fn stays_unsent(&self, more_bytes: usize) -> Result<bool> {
+        let len = self.unsent_len() + more_bytes;
+        Ok(self.is_unsent() && (len < FULL_BLOCK_BYTES || (len as u64) < self.span_bytes().await?))
+    }
+
+    /// Whether no block has its file's id yet.
+    pub fn is_unsent(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    /// Gives the bytes so far, none of which may have been sent, to another id.
+    pub fn set_file(&mut self, file: FileId, key: WriteKey) {
+        assert!(self.is_unsent(), "a block's name has its file's id");
+        let new = Upload::new(self.client.clone(), file, key);
+        (self.tenure, self.stored, self.whereabouts) = (new.tenure, new.stored, new.whereabouts);
+    }
+
     /// Appends `bytes`. It waits only while too much is on its way.
     pub async fn write(&mut self, bytes: Bytes) -> Result<()> {
         self.begin_step()?;
