@@ -16,7 +16,7 @@ use tidewater_client::{
 use tidewater_protocol::Access;
 use tidewater_protocol::permissions::check_xattr_change;
 
-use crate::address::Address;
+use crate::address::{Address, MAX_KEY_BYTES};
 use crate::error::{InS3, conflict, translate};
 use crate::object::Object;
 use crate::race::Race;
@@ -306,20 +306,24 @@ pub async fn prune_tree(client: &Client, path: &str) -> bool {
 }
 
 /// Empties the directory at `path` if only implied directories are below it. It stops at anything else.
-pub fn prune_below<'a>(client: &'a Client, path: &'a str) -> BoxFuture<'a, bool> {
-    Box::pin(async move {
-        while let Ok(page) = client.list_page(path, None).await {
-            for (name, listed) in &page.entries {
-                if matches!(listed, Listed::File(_))
-                    || !prune_tree(client, &format!("{path}/{name}")).await
-                {
-                    return false;
-                }
+pub async fn prune_below(client: &Client, top: &str) -> bool {
+    // Each directory is met twice: to be listed, and when what that found has gone. A tree can be too deep to recurse into.
+    let mut left = vec![(top.to_owned(), false)];
+    while let Some((path, is_emptied)) = left.pop() {
+        if is_emptied {
+            if path != top && prune(client, &path).await != Ok(true) {
+                return false;
             }
-            if !page.more {
-                return true;
-            }
+            continue;
         }
-        false
-    })
+        let Ok(page) = client.list_page(path.as_str(), None).await else { return false };
+        // No put has implied a directory that is deeper than a key can be.
+        let is_too_deep = path.len() - top.len() > MAX_KEY_BYTES;
+        if is_too_deep || page.entries.iter().any(|it| matches!(it.1, Listed::File(_))) {
+            return false;
+        }
+        left.push((path.clone(), !page.more));
+        left.extend(page.entries.iter().map(|(name, _)| (format!("{path}/{name}"), false)));
+    }
+    true
 }

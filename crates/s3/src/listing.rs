@@ -8,8 +8,10 @@
 //! the few lower names that could be directories with keys above it, and sorts both by key. So it never reads what
 //! lies before the prefix or the marker, or inside a common prefix.
 
-use futures::future::{BoxFuture, try_join_all};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use std::collections::VecDeque;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use s3s::{S3Result, s3_error};
 use tidewater_client::{Client, DirId, FsError, Kind, Listed, Name};
 use tidewater_protocol::{Entry, MAX_NAME_BYTES};
@@ -69,6 +71,16 @@ struct Batch {
     has_names: bool,
 }
 
+/// A directory that the walk is in, with what is left of its [`Batch`].
+struct Visit {
+    dir: DirId,
+    base: String,
+    /// The next entries, from which hollow prefixes have been left out.
+    checked: VecDeque<(String, Name, Listed)>,
+    due: VecDeque<(String, Name, Listed)>,
+    last: Option<Vec<u8>>,
+}
+
 struct Walk<'a> {
     client: &'a Client,
     query: &'a Query<'a>,
@@ -88,7 +100,7 @@ pub async fn page(client: &Client, bucket: &str, query: &Query<'_>) -> S3Result<
     let mut walk =
         Walk { client, query, floor: resume_at(query.prefix, query.after), items: Vec::new() };
     if query.limit > 0 {
-        walk.directory(dir, top).await?;
+        walk.tree(dir, top).await?;
     }
     let mut items = walk.items;
     let next = items.get(query.limit).map(|_| items[query.limit - 1].0.clone());
@@ -126,52 +138,56 @@ impl Walk<'_> {
         key.as_bytes() > &self.floor[..] && key.starts_with(self.query.prefix)
     }
 
-    /// Adds the items in the directory whose key is `base`.
-    fn directory<'s>(&'s mut self, dir: DirId, base: &'s str) -> BoxFuture<'s, S3Result<()>> {
-        async move {
-            loop {
-                let floor = match self.floor.strip_prefix(base.as_bytes()) {
-                    Some(within) => within.to_vec(),
-                    None if &self.floor[..] > base.as_bytes() => return Ok(()),
-                    None => Vec::new(),
-                };
-                let Batch { entries, last, has_names } =
-                    self.entries_above(dir, base, &floor).await?;
-                if !base.is_empty() && self.wants(base) {
-                    let is_empty = async { Ok(!has_names) };
-                    let object =
-                        directories::object_if(self.client, dir, is_empty).await.in_s3()?;
-                    self.items
-                        .extend(object.map(|it| (base.to_owned(), Item::Directory(it.into()))));
-                    self.floor = base.into();
+    /// Adds the items in the directory whose key is `base`, and below it. A key can have 512 parts, and so many nested futures
+    /// would overflow the stack.
+    async fn tree(&mut self, dir: DirId, base: &str) -> S3Result<()> {
+        let mut open = Vec::from_iter(self.open(dir, base.into()).await?);
+        while !self.is_full()
+            && let Some(visit) = open.last_mut()
+        {
+            if let Some((key, name, listed)) = visit.checked.pop_front() {
+                if let Some(inner) = self.entry(visit.dir, &key, name, listed) {
+                    open.extend(self.open(inner, key).await?);
                 }
-                // A directory whose key is beyond the page's last name may have to wait for the next page.
-                let is_due =
-                    |key: &str| last.as_ref().is_none_or(|last| key.as_bytes() <= &last[..]);
-                let due = &entries[..entries.partition_point(|it| is_due(&it.0))];
-                for some in due.chunks(PARALLEL_LOOKUPS.min(self.query.limit + 1)) {
-                    if self.is_full() {
-                        break;
-                    }
-                    let hollow =
-                        try_join_all(some.iter().map(|it| self.is_hollow_prefix(&it.0, &it.2)))
-                            .await?;
-                    for ((key, name, listed), is_hollow) in some.iter().cloned().zip(hollow) {
-                        if !is_hollow && !self.is_full() {
-                            self.entry(dir, key, name, listed).await?;
-                        }
-                    }
-                }
+            } else if !visit.due.is_empty() {
+                let count = visit.due.len().min(PARALLEL_LOOKUPS).min(self.query.limit + 1);
+                let some = Vec::from_iter(visit.due.drain(..count));
+                let hollow =
+                    try_join_all(some.iter().map(|it| self.is_hollow_prefix(&it.0, &it.2))).await?;
+                visit
+                    .checked
+                    .extend(some.into_iter().zip(hollow).filter(|it| !it.1).map(|it| it.0));
+            } else {
+                let Visit { dir, base, last, .. } = open.pop().expect("it was the last");
                 let prefix = self.query.prefix.as_bytes();
-                match last.filter(|last| {
-                    !self.is_full() && (last.starts_with(prefix) || &last[..] < prefix)
-                }) {
-                    Some(last) => self.floor = last.max(std::mem::take(&mut self.floor)),
-                    None => return Ok(()),
+                if let Some(last) =
+                    last.filter(|last| last.starts_with(prefix) || &last[..] < prefix)
+                {
+                    self.floor = last.max(std::mem::take(&mut self.floor));
+                    open.extend(self.open(dir, base).await?);
                 }
             }
         }
-        .boxed()
+        Ok(())
+    }
+
+    /// Reads the next names of a directory, unless the floor is past it, and adds the directory itself if that is an object.
+    async fn open(&mut self, dir: DirId, base: String) -> S3Result<Option<Visit>> {
+        let floor = match self.floor.strip_prefix(base.as_bytes()) {
+            Some(within) => within.to_vec(),
+            None if &self.floor[..] > base.as_bytes() => return Ok(None),
+            None => Vec::new(),
+        };
+        let Batch { mut entries, last, has_names } = self.entries_above(dir, &base, &floor).await?;
+        if !base.is_empty() && self.wants(&base) {
+            let is_empty = async { Ok(!has_names) };
+            let object = directories::object_if(self.client, dir, is_empty).await.in_s3()?;
+            self.items.extend(object.map(|it| (base.clone(), Item::Directory(it.into()))));
+            self.floor = base.clone().into();
+        }
+        // A directory whose key is beyond the page's last name may have to wait for the next page.
+        entries.retain(|it| last.as_ref().is_none_or(|last| it.0.as_bytes() <= &last[..]));
+        Ok(Some(Visit { dir, base, checked: VecDeque::new(), due: entries.into(), last }))
     }
 
     /// Whether it is a directory that would give a common prefix, though it has no keys.
@@ -184,25 +200,26 @@ impl Walk<'_> {
         }
     }
 
-    async fn entry(&mut self, dir: DirId, key: String, name: Name, listed: Listed) -> S3Result<()> {
+    /// Adds the item of an entry, or returns the directory that must be entered for it.
+    fn entry(&mut self, dir: DirId, key: &str, name: Name, listed: Listed) -> Option<DirId> {
         let holds_floor = key.ends_with('/') && self.floor.starts_with(key.as_bytes());
-        if !(self.wants(&key) || holds_floor && key.starts_with(self.query.prefix)) {
-            return Ok(());
+        if !(self.wants(key) || holds_floor && key.starts_with(self.query.prefix)) {
+            return None;
         }
-        match (self.query.common_prefix(&key), listed) {
+        match (self.query.common_prefix(key), listed) {
             (Some(common), _) => {
                 if self.wants(common) {
                     self.items.push((common.into(), Item::CommonPrefix));
                 }
                 self.floor = [common.as_bytes(), &[ABOVE_ALL]].concat();
             }
-            (None, Listed::Directory(inner)) => self.directory(inner, &key).await?,
+            (None, Listed::Directory(inner)) => return Some(inner),
             (None, Listed::File(_)) => {
-                self.floor = key.clone().into();
-                self.items.push((key, Item::File(dir, name)));
+                self.floor = key.into();
+                self.items.push((key.into(), Item::File(dir, name)));
             }
         }
-        Ok(())
+        None
     }
 
     async fn entries_above(&self, dir: DirId, base: &str, floor: &[u8]) -> S3Result<Batch> {

@@ -3,6 +3,9 @@
 //! Each write leaves a [receipt](tidewater_protocol::receipts) with its directory. A retry looks for that in every directory
 //! that has had its key's path, and does so after it has read the key: an earlier try that lands later makes the premise
 //! of its write false. A retry that cannot tell changes nothing, and says that the outcome is unknown.
+//!
+//! A first try looks too, since a proxy may deliver it after its retry. Every write pays for that, so it searches only the last
+//! few directories, goes by what its own region shows, and goes ahead if it finds nothing.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -24,6 +27,9 @@ const SHORTEST_RETENTION: Duration = Duration::from_mins(10);
 
 /// The most directories of one path that are searched. A guess: each is a read or two.
 const MAX_SEARCHED: usize = 1024;
+
+/// The same for a first try. A prefix gets a new directory whenever its last key has been deleted. A guess.
+const MAX_SEARCHED_AT_FIRST: usize = 16;
 
 /// How many of those are read at once. A guess.
 const PARALLEL_READS: usize = 16;
@@ -53,23 +59,25 @@ pub struct EarlierTry {
 }
 
 impl EarlierTry {
-    /// The earlier try that has left `receipt`, if the request is a retry and there was one.
+    /// Another try of the same call that has left `receipt`, if there was one.
     pub async fn find(
         session: &Session,
         address: &Address,
         receipt: Option<Receipt>,
     ) -> S3Result<Option<EarlierTry>> {
-        if !session.is_retry {
+        if session.is_retry {
+            session.catch_up().await?;
+        } else if receipt.is_none() || receipt != session.receipt(address) {
             return Ok(None);
         }
         let receipt = receipt.ok_or_else(unknown)?;
-        session.catch_up().await?;
         // The user may be unable to list those directories, or to reach them by now.
         let root = session.client.as_user(User::ROOT);
         let has_gaps = root.map().retention < SHORTEST_RETENTION;
-        let mut search = Search { root, dirs: vec![DirId::ROOT], has_gaps };
+        let most = if session.is_retry { MAX_SEARCHED } else { MAX_SEARCHED_AT_FIRST };
+        let mut search = Search { root, dirs: vec![DirId::ROOT], most, has_gaps };
         match search.run(address, session.client.user().uid, receipt).await.in_s3()? {
-            None if search.has_gaps => Err(unknown()),
+            None if search.has_gaps && session.is_retry => Err(unknown()),
             found => Ok(found),
         }
     }
@@ -109,6 +117,7 @@ struct Search {
     root: Client,
     /// The directories that have, or have had, the path so far.
     dirs: Vec<DirId>,
+    most: usize,
     has_gaps: bool,
 }
 
@@ -149,7 +158,7 @@ impl Search {
         for (_, listed) in all {
             match listed {
                 Listed::Directory(dir) if self.dirs.contains(&dir) => {}
-                Listed::Directory(dir) if self.dirs.len() < MAX_SEARCHED => self.dirs.push(dir),
+                Listed::Directory(dir) if self.dirs.len() < self.most => self.dirs.push(dir),
                 Listed::Directory(_) => self.has_gaps = true,
                 Listed::File(_) => {}
             }
