@@ -5,7 +5,7 @@ fsspec works out the pairs of paths, and hands them over one at a time.
 
 import os
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from glob import has_magic
@@ -43,17 +43,45 @@ def depth_below_target(path: str) -> int:
     return next((depth for depth in depths if names[: len(names) - depth] in targets), 0)
 
 
-def require_listable(sources: Any, maxdepth: int | None) -> None:
-    """For a recursive `put`. fsspec leaves out a local source that is missing, and a directory that it cannot list."""
+def trees_apart(
+    sources: Any, targets: Any, is_dir: Callable[[Any], bool], copy_tree: Callable[[str, Any], None]
+) -> tuple[Any, Any]:
+    """If both are lists, copies each directory among the sources onto its target, and returns the other pairs.
+
+    fsspec expands nothing in two lists, and would make each such target an empty directory.
+    """
+    if not (isinstance(sources, list) and isinstance(targets, list)):
+        return sources, targets
+    others = []
+    for source, target in list(zip(sources, targets, strict=True)):
+        if is_dir(source):
+            copy_tree(os.path.join(source, ""), target)
+        else:
+            others.append((source, target))
+    return [source for source, _ in others], [target for _, target in others]
+
+
+def require_listable(sources: Any, recursive: bool, maxdepth: int | None) -> None:
+    """For a `put`. fsspec leaves out a local source that is missing, and a directory that it cannot list."""
     local = LocalFileSystem()
     for source in [sources] if isinstance(sources, str | os.PathLike) else sources:
         name = local._strip_protocol(source)
         is_pattern = has_magic(name) and not os.path.lexists(name)
+        if is_pattern:
+            _require_searchable(local, name, maxdepth)
         levels = maxdepth - 1 if maxdepth and is_pattern else maxdepth
-        for top in local.glob(name, maxdepth) if is_pattern else [name]:
+        for top in () if not recursive else local.glob(name, maxdepth) if is_pattern else [name]:
             os.lstat(top)
             for _ in local.walk(top, levels, on_error="raise") if os.path.isdir(top) and levels != 0 else ():
                 pass
+
+
+def _require_searchable(local: LocalFileSystem, pattern: str, maxdepth: int | None) -> None:
+    """Lists each directory in which a part of `pattern` is to be matched. `glob` passes over one that is closed."""
+    while has_magic(pattern):
+        pattern = os.path.dirname(pattern)
+        for directory in filter(os.path.isdir, local.glob(pattern, maxdepth)):
+            os.scandir(directory).close()
 
 
 @contextmanager

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from datetime import UTC, datetime, timedelta
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from glob import has_magic
 from itertools import takewhile
 from typing import TYPE_CHECKING, Any
@@ -19,7 +19,7 @@ from fsspec.spec import AbstractFileSystem
 
 from . import _native
 from ._compressing import Compressing, request_being_entered
-from ._copying import copying, depth_below_target, require_listable, take_target, whole_or_not
+from ._copying import copying, depth_below_target, require_listable, take_target, trees_apart, whole_or_not
 from ._errors import as_retry, before_write, by_path, in_steps, note_change, os_error, raise_unless_absent, unwrap
 from ._mapping import Mapper
 from ._past import FixingInstant, When, instant, taking_at
@@ -27,7 +27,7 @@ from ._reading import FileReader
 from ._swallowing import insisting
 from ._transaction import OwnTransaction, Started, on_behalf_of_caller
 from ._unwinding import cause_of_cached_close, is_called_by_cache, is_called_with_plain_names, object_to_silence
-from ._watching import Change, changes
+from ._watching import Change, Changes
 from ._writing import FileWriter
 
 if TYPE_CHECKING:
@@ -149,7 +149,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     def watch(self, path: Path, cursor: str | None = None) -> Iterator[Change]:
         """The changes of a directory's entries since `cursor`, without end. Without one, all entries are first added."""
         directory = self._strip_protocol(path)
-        return changes(self._client.watch(directory, cursor), directory)
+        return Changes(self._client.watch(directory, cursor), directory)
 
     def sync_replicated(self, path: Path) -> None:
         """Waits until the file at `path`, or every file below it, is whole in a second region."""
@@ -616,9 +616,12 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
         **options: Any,
     ) -> None:
         """Copies local files in. No link below `rpath` is followed."""
+        if recursive:
+            put_tree = partial(self.put, recursive=True, callback=callback, maxdepth=maxdepth, **options)
+            lpath, rpath = trees_apart(lpath, rpath, os.path.isdir, put_tree)
         with self._up_to_date(rpath), copying(self._strip_protocol(rpath)):
-            if recursive and not (isinstance(lpath, list) and isinstance(rpath, list)):
-                require_listable(lpath, maxdepth)
+            if not (isinstance(lpath, list) and isinstance(rpath, list)):
+                require_listable(lpath, recursive, maxdepth)
             targets: dict[str, str] = {}
             pairs = self._as_plain_put(lpath, rpath, recursive, maxdepth)
             super().put(*pairs, recursive, callback, maxdepth, targets=targets, **options)
@@ -665,6 +668,9 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
 
         Unlike fsspec's own, a recursive copy raises if a file has gone since the listing: it may have been renamed.
         """
+        if recursive:
+            copy_tree = partial(self.copy, recursive=True, maxdepth=maxdepth, on_error=on_error, **options)
+            path1, path2 = trees_apart(path1, path2, self.isdir, copy_tree)
         with self._up_to_date(path2), copying(self._strip_protocol(path2)):
             pairs = self._as_plain_copy(path1, path2, self.isdir, recursive)
             super().copy(*pairs, recursive, maxdepth, on_error or "raise", skips_dead_links=recursive, **options)
@@ -672,6 +678,8 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     @taking_at
     def get(self, rpath: Any, lpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
         """Copies files out."""
+        if recursive:
+            rpath, lpath = trees_apart(rpath, lpath, self.isdir, lambda *it: self.get(*it, True, *arguments, **options))
         with copying([]):
             super().get(*self._as_plain_copy(rpath, lpath, os.path.isdir, recursive), recursive, *arguments, **options)
 

@@ -61,6 +61,7 @@ class Original:
 @final
 class Watcher:
     def next_batch(self) -> list[tuple[str, Literal["added", "changed", "removed"], str]]: ...
+    def is_in_place(self) -> bool: ...
 
 @final
 class Writer:

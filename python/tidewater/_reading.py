@@ -44,9 +44,7 @@ class FileReader(AbstractBufferedFile):
         self._reader: _native.Reader | None = unwrap(fs._client.open([path])[0])
         self._info = self._details = self._reader.info()
         self._options = (block_size, cache_type, cache_options)
-        super().__init__(
-            fs, path, "rb", block_size, cache_type=cache_type, cache_options=cache_options
-        )
+        super().__init__(fs, path, "rb", block_size, cache_type=cache_type, cache_options=cache_options)
         # fsspec's `blockcache` replaces `cache` by one whose blocks may be of any version that the path has had.
         self._own_cache: Any = self.cache
 

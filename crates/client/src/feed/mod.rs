@@ -131,6 +131,17 @@ impl Watcher {
         }
     }
 
+    /// Whether `path` now leads to the watched directory. It waits through an outage, as a watch does.
+    pub async fn is_at(&self, path: impl AsPath) -> Result<bool> {
+        loop {
+            match self.client.stat(&path).await {
+                Err(Error::RetryLater(_)) => sleep(LOOK_PERIOD).await,
+                Err(Error::FsError(..)) => return Ok(false),
+                stat => return Ok(stat?.id == Id::Directory(self.dir())),
+            }
+        }
+    }
+
     /// The changes from the cursor on, which may be none.
     async fn look(&self) -> Result<Batch> {
         let batch = |changes, from, skipped, to| Batch {
