@@ -8,3 +8,11 @@
 But it would stop every read in a cut-off region that has lost power, with no loss of data to prevent: the primary still has each write. It would not end the bug, since a storage node may be an image too.
 
 **Test.** `a_rollback_of_all_metadata_machines_is_noticed_without_storage_nodes` is expected to fail.
+
+## The second attempt, which ended it
+
+The review of b8b6e82a doubted the cost: the wait stops reads only while most storage nodes are down too, when next to no span can be read. So a cut-off region that has rebooted now waits for half of them, as the primary does, or for `vouch`.
+
+**Cost.** Until then it answers no lookup. `it_reads_after_a_reboot_once_half_of_its_storage_nodes_answer` replaces the test that demanded reads with none of them.
+
+**What is left** is [3124](3124-a-rollback-that-no-witness-in-reach-remembers.md): images that lack only the last 5 s, or that include the storage nodes, look like a power cut at that instant. The test above now passes.

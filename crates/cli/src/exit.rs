@@ -8,6 +8,7 @@ use tidewater_net::ConfigError;
 
 const NO: u8 = 1;
 const USAGE: u8 = 2;
+const OUTCOME_UNKNOWN: u8 = 74;
 const RETRY_LATER: u8 = 75;
 
 /// Ends a command with a message and an exit code of its own choosing.
@@ -29,6 +30,11 @@ impl Exit {
     /// What was waited for has yet to happen.
     pub fn retry_later(message: String) -> Exit {
         Exit(RETRY_LATER, message)
+    }
+
+    /// It may or may not have taken effect.
+    pub fn unknown(message: String) -> Exit {
+        Exit(OUTCOME_UNKNOWN, message)
     }
 
     /// As if `signal` had ended the process.

@@ -83,6 +83,8 @@ impl BlockSearch<'_> {
                 let call = GetLayout::new(file, seen);
                 layout = self.node.call_leader(file.home().into(), &call).await?.ok();
             }
+            // No disk has the blocks of a file that was given up with its region either. That is a loss, and stays listed.
+            layout.take_if(|it| self.node.map().region_state(it.origin) == RegionState::Retired);
             if let Some(first) = layout.and_then(|it| it.spans.first().copied())
                 && self.is_span_erased(file, first).await?
             {

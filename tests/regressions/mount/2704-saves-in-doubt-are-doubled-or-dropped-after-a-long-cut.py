@@ -94,7 +94,8 @@ with Cluster("--regions", 2, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
             [BINARY, "dev", "start", c.dir, "east-meta-1"], env={**c.env(), "LD_PRELOAD": str(shim)}, check=True
         )
         time.sleep(5 if CONTROL else 32)
-        c.run("mkdir", "/later"), c.kill("east-meta-1"), c.start("east-meta-1")
+        c.run("admin", "go-alone")  # A primary of two regions that has restarted in a cut waits for this.
+        c.run("mkdir", "/later"), c.kill("east-meta-1"), c.start("east-meta-1"), c.run("admin", "go-alone")
     for n in range(40):  # Other work, which lets the shards drop their old answers.
         (east / "inbox/other").write_text(str(n)), (east / "other").write_text(str(n))
     time.sleep(5)

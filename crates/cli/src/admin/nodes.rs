@@ -215,7 +215,8 @@ pub struct Vouch {
 const AFTER_A_LOSS: &str = "\
 If writes were lost, see docs/running/operations.md#a-diverged-region, and note:
 * `admin` commands of the lost time may be undone. Repeat each `admin revoke`, or its credential may get in again.
-* Start every storage node now. Files in a volume that was opened in the lost time are lost if none of its disks answers.
+* Start every storage node now. Files in a volume that was opened in the lost time cannot be read until one of its disks answers.
+  If release 0.3.0 opened that volume, they are lost unless one answers now.
 * A file that was moved in the lost time may have two names. Its room is then never freed.";
 
 impl Vouch {

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::{join_all, select_ok};
+use tidewater_client::Client;
 use tidewater_net::{Env, Peers};
 use tidewater_promotion::{Operator, Promotion, Refusal};
-use tidewater_protocol::DateOffset;
 use tidewater_protocol::node::Hello;
 use tidewater_protocol::transition::{self, EpochRecord};
+use tidewater_protocol::{Call, DateOffset};
 use tokio::time::{Instant, sleep};
 
 use super::{CALL_TIMEOUT, Cluster, POLL_PERIOD, region_named, update_files};
@@ -116,7 +117,8 @@ impl Promote {
 
 /// Let the primary take writes while no other region is in its reach
 ///
-/// With three regions or more, a primary that is cut off stops after 30 seconds, since another may be promoted. This is
+/// With three regions or more, a primary that is cut off stops after 30 seconds, since another may be promoted. So does
+/// a primary of two regions that has restarted in a cut. This is
 /// your word that none will be. If one is, the writes of this one are lost. It holds until another region is back.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater --region east admin go-alone")]
@@ -131,23 +133,29 @@ impl GoAlone {
                 "a change of the primary has begun, and may have been decided; run `admin promote` or `move-primary` again"
             ));
         }
-        for set in map.sets(map.primary) {
-            let tell = |&id| {
-                client
-                    .peers()
-                    .node(id, &map.nodes[&id].address)
-                    .call_within(CALL_TIMEOUT, &transition::GoAlone)
-            };
-            if join_all(set.iter().map(tell)).await.iter().flatten().count() <= set.len() / 2 {
-                bail!(Exit::no(format!(
-                    "too few metadata nodes of {name} have agreed; see `tidewater status`"
-                )));
-            }
+        // One node that has the word hands it to its neighbours, and nothing takes it back. So none is told before all are counted.
+        if !most_of_each_set_answer(client, &Hello { map_version: map.version }).await {
+            bail!(Exit::no(format!(
+                "too few metadata nodes of {name} answer; see `tidewater status`"
+            )));
+        } else if !most_of_each_set_answer(client, &transition::GoAlone).await {
+            bail!(Exit::unknown(format!(
+                "too few metadata nodes of {name} have agreed, but some may have. Promote no other region, and run this again"
+            )));
         }
         output::lines([format!(
             "{name} takes writes alone. Promote no other region until one is back in touch with it."
         )])
     }
+}
+
+/// Makes `call` to every metadata node of the primary.
+async fn most_of_each_set_answer(client: &Client, call: &impl Call) -> bool {
+    let map = client.map();
+    let ask =
+        |&id| client.peers().node(id, &map.nodes[&id].address).call_within(CALL_TIMEOUT, call);
+    let answers = map.sets(map.primary).iter().map(|set| join_all(set.iter().map(ask)));
+    join_all(answers).await.iter().all(|set| set.iter().flatten().count() > set.len() / 2)
 }
 
 fn exit(refusal: Refusal) -> Exit {

@@ -27,7 +27,7 @@ pub struct Doubt {
     patient_until: Instant,
     is_vouched_for: bool,
     witnessed: Time,
-    /// Whether each storage node has answered, or has been found out of reach.
+    /// Whether half of the storage nodes have answered, and the others have too or have been found out of reach.
     pub has_asked_witnesses: bool,
 }
 

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tidewater_consensus::memory::MemoryDisks;
 use tidewater_maintenance::NewDisks;
 use tidewater_protocol::node::{SetMap, SetTrust, Trust};
+use tidewater_protocol::transition::GoAlone;
 use tidewater_protocol::volume::Health;
 use tidewater_protocol::{ClusterId, ClusterMap, GroupId, NodeId, NodeKind, RegionId};
 use tokio::time::sleep;
@@ -166,6 +167,14 @@ impl Cluster {
             leader.filter(|node| node.machine.is_running()).ok_or(format!("{group} has no leader"))
         })
         .await
+    }
+
+    /// Gives each metadata node of `region` the operator's word that no other region is being promoted.
+    pub async fn go_alone(&self, region: RegionId) -> Result<(), Violation> {
+        for node in self.nodes(region, NodeKind::Meta) {
+            self.observer.call(node.machine.name(), &GoAlone).await.map_err(Violation::of)?;
+        }
+        Ok(())
     }
 
     /// Starts the nodes that `map` adds, and has the registry take it as the next version.

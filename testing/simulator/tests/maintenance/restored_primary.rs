@@ -176,6 +176,7 @@ fn a_revocation_in_a_later_backup_outlasts_the_map_of_an_earlier_restore() {
         pass_s(3).await;
         let later = back_up(cluster, voters);
         restore(cluster, earlier).await;
+        cluster.go_alone(EAST).await?;
         let admin = cluster.operator().await?;
         let offer = async |map| admin.call_leader(GroupId::Registry, &SetMap(map)).await.unwrap();
         let retention = Duration::from_hours(48);

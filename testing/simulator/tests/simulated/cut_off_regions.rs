@@ -233,23 +233,25 @@ fn by_default_an_old_image_beside_a_dead_node_does_not_read_even_if_it_was_made_
 }
 
 #[test]
-fn it_reads_after_a_reboot_while_its_storage_nodes_are_down_or_silent() {
+fn it_reads_after_a_reboot_once_half_of_its_storage_nodes_answer() {
     for is_silent in [false, true] {
         check(0..2, shape(2, 3), async |cluster| {
             let storage = cluster.nodes(WEST, NodeKind::Storage);
+            let wake =
+                |it: &Node| if is_silent { it.machine.set_paused(false) } else { it.start() };
             cluster.caller(WEST).await?.must("mkdir /saved").await?;
             let cut = cut_off(cluster);
-            for Node { machine, .. } in &storage {
+            for Node { machine, .. } in &storage[1..] {
                 if is_silent { machine.set_paused(true) } else { machine.stop(Death::Kill) }
             }
             reboot_with(cluster, &cluster.nodes(WEST, NodeKind::Meta), []);
+            assert!(!reads_within(cluster, A_WHILE).await?, "one witness of three was enough");
+            wake(&storage[1]);
             assert!(
                 reads_within(cluster, Duration::from_secs(5)).await?,
                 "the west answers no read"
             );
-            for node in &storage {
-                if is_silent { node.machine.set_paused(false) } else { node.start() }
-            }
+            wake(&storage[2]);
             cluster.world.mend(cut);
             Ok(())
         });
@@ -318,19 +320,18 @@ fn storage_nodes_notice_when_all_metadata_machines_are_restored_whole() {
 }
 
 #[test]
-#[should_panic = "the west denies a saved file"] // bug 4142
 fn a_rollback_of_all_metadata_machines_is_noticed_without_storage_nodes() {
     check(0..1, shape(2, 3), async |cluster| {
         cluster.caller(WEST).await?.must("mkdir /earlier").await?;
         let images = save_in_the_west(cluster).await?;
-        cut_off(cluster);
-        cluster
-            .nodes(WEST, NodeKind::Storage)
-            .iter()
-            .for_each(|it| it.machine.stop(Death::PowerCut));
+        let (cut, storage) = (cut_off(cluster), cluster.nodes(WEST, NodeKind::Storage));
+        storage.iter().for_each(|it| it.machine.stop(Death::PowerCut));
         reboot_from(cluster, &cluster.nodes(WEST, NodeKind::Meta), images);
         sleep(A_WHILE).await;
-        reads_within(cluster, A_WHILE).await.map(drop)
+        assert!(!reads_within(cluster, A_WHILE).await?);
+        storage.iter().for_each(Node::start);
+        cluster.world.mend(cut);
+        cluster.caller(WEST).await?.must("stat /saved").await.map(drop)
     });
 }
 

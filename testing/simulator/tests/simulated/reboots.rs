@@ -6,7 +6,6 @@ use tidewater_consensus::memory::{Image, MemoryDisks};
 use tidewater_net::Peers;
 use tidewater_protocol::node::{KnownLoss, NodeStatus, Status, Vouch};
 use tidewater_protocol::planted::Bug;
-use tidewater_protocol::transition::GoAlone;
 use tidewater_protocol::witness::{Milestones, TellWitness, Testimony};
 use tidewater_protocol::{GroupId, NodeId, NodeKind, Role, ShardId, User};
 use tidewater_simulator::check::Violation;
@@ -457,6 +456,12 @@ fn a_power_cut_of_all_voters_waits_for_half_of_the_storage_nodes() {
                 expect_no_service(east).await;
                 node.start();
             }
+            if regions == 2 {
+                // The west is away, and may have been promoted.
+                east.insist("ls /a").await.unwrap();
+                assert!(!east.call("mkdir /a/refused").await.is_applied());
+                cluster.go_alone(EAST).await.unwrap();
+            }
             east.insist("mkdir /a/b").await.unwrap();
         });
     }
@@ -479,9 +484,7 @@ fn after_a_power_cut_with_no_witness_a_primary_of_two_regions_reads_and_can_go_a
         vouch_for_all(cluster).await;
         east.must("ls /a").await.unwrap();
         assert!(!east.call("mkdir /a/refused").await.is_applied());
-        for node in voters(cluster) {
-            cluster.observer.call(node.machine.name(), &GoAlone).await.unwrap();
-        }
+        cluster.go_alone(EAST).await.unwrap();
         east.must("mkdir /a/b").await.unwrap();
     });
 }

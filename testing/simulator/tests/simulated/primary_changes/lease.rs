@@ -142,7 +142,8 @@ fn a_retired_region_counts_for_the_lease_until_another_has_heard_of_that() {
         cluster.world.mend(cut);
         sleep(20 * SECOND).await;
         cut_off(&cluster, EAST);
-        assert_eq!(confirms_later(&cluster, &east).await, [true; 2]);
+        // Two regions are left, which need no lease. But the west may have been promoted while the east was off.
+        assert_eq!(confirms_later(&cluster, &east).await, [true, false]);
         Ok::<_, Violation>(())
     });
     report.assert_passed();
@@ -262,7 +263,7 @@ fn a_former_primary_that_is_restored_from_before_the_move_confirms_no_write() {
 }
 
 #[test]
-fn a_primary_of_two_regions_that_reboots_in_a_cut_goes_on() {
+fn a_primary_of_two_regions_that_reboots_in_a_cut_waits_for_the_operators_word() {
     check(0..4, two_regions(), async |cluster| {
         for region in [EAST, WEST, EAST] {
             sleep(10 * SECOND).await;
@@ -272,7 +273,10 @@ fn a_primary_of_two_regions_that_reboots_in_a_cut_goes_on() {
             power_off(cluster, region);
             cluster.nodes(region, NodeKind::Meta).iter().for_each(Node::start);
             sleep(40 * SECOND).await;
-            cluster.caller(region).await?.script(&["mkdir /a", "rmdir /a"]).await?;
+            let caller = cluster.caller(region).await?;
+            assert!(!caller.call("mkdir /refused").await.is_applied());
+            cluster.go_alone(region).await?;
+            caller.script(&["mkdir /a", "rmdir /a"]).await?;
             cluster.world.mend(cut);
         }
         cluster.until_regions_keep_up().await
