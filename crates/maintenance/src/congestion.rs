@@ -195,9 +195,16 @@ impl Congestion {
     ) -> Result<bool, Duration> {
         let silence = self.unanswered.get(PROBED_NODES - 1).map(|&sent| now - sent);
         let delay = self.delay_of(self.round_trip().max(silence).unwrap_or_default());
+        let overdue = self.delay_of(self.oldest_unanswered(now));
         let (round, window) = (self.round(), &mut self.windows[class as usize]);
         let round = round + delay.saturating_sub(window.foreign_delay).min(MAX_DELAY);
         window.add_credit(round, now);
+        // A rate alone would go on adding to a queue for as long as that queue holds up the probes. So readers stop while one is late.
+        let is_late =
+            overdue.saturating_sub(window.foreign_delay) > MIN_ROUND && overdue < MAX_DELAY;
+        if class == Class::Awaited && is_late && window.bytes > window.least_bytes {
+            return Err(MIN_ROUND);
+        }
         if window.credit_bytes < 0.0 {
             window.limited = Some(now);
             return Err(round.mul_f64(-window.credit_bytes / window.bytes));
@@ -229,8 +236,7 @@ impl Congestion {
         self.answered.push_back((sent, took));
         let (round, delay) = (self.round(), self.delay_of(self.round_trip().unwrap_or(took)));
         let since = self.answered.iter().map(|&(sent, _)| sent).fold(sent, Ord::min);
-        let overdue = self.unanswered.front().map_or(Duration::ZERO, |&sent| now - sent);
-        let newest_delay = self.delay_of(took.max(overdue));
+        let newest_delay = self.delay_of(took.max(self.oldest_unanswered(now)));
         for window in &mut self.windows {
             let bearable = window.class.bearable_delay().max(self.jitter.mul_f64(JITTERS_BORNE));
             window.adjust((delay, since), newest_delay, bearable, round, now);
@@ -240,6 +246,11 @@ impl Congestion {
     /// Takes in that a probe could not be sent, or has failed. That says nothing of a queue.
     pub fn handle_failure(&mut self, sent: Instant) {
         self.unanswered.retain(|&other| other != sent);
+    }
+
+    /// For how long the oldest probe that is under way has been so.
+    fn oldest_unanswered(&self, now: Instant) -> Duration {
+        self.unanswered.front().map_or(Duration::ZERO, |&sent| now - sent)
     }
 
     fn round_trip(&self) -> Option<Duration> {
@@ -315,11 +326,10 @@ impl Window {
                 self.cut.map_or(f64::INFINITY, |cut| (now - cut).div_duration_f64(round));
             let growth = (self.class.least_growth() * (quiet_rounds / ROUNDS_TO_DOUBLE).exp2())
                 .min(self.class.most_growth());
-            // As in TCP's slow start, a small window of readers doubles until the link first shows a queue.
+            // As in TCP's slow start, a small window of readers doubles while the link shows no queue beyond the backlog's.
             let is_starting = self.class == Class::Awaited
                 && self.bytes < MAX_RESTING_BYTES
-                && newest_delay <= self.class.bearable_delay()
-                && self.cut.is_none_or(|cut| now - cut >= HALF_LIFE);
+                && newest_delay <= 2 * self.class.bearable_delay();
             let growth = if is_starting { STARTING_GROWTH } else { growth };
             let in_a_round = growth * self.bytes + EVENING_BYTES.min(LEAST_GROWTH * self.bytes);
             self.bytes =
