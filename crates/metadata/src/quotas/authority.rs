@@ -22,17 +22,20 @@ pub fn authorize_purge(context: &Context, call: &PurgeHistory) -> Result<(), Rpc
     permit(is_allowed)
 }
 
-/// Lets only an admin set or remove a quota. A user other than root is refused later, by the rules of the tree.
+/// Lets only an admin set or remove a quota or a policy. A user other than root is refused later, by the rules of the tree.
 pub fn authorize_limits(context: &Context, user: &User, op: &Op) -> Result<(), RpcError> {
-    let Op::SetQuota { dir, change: change @ (QuotaChange::Set { .. } | QuotaChange::Remove) } = op
-    else {
-        return Ok(());
+    let (what, dir, change): (_, _, &dyn std::fmt::Debug) = match op {
+        Op::SetQuota { dir, change: change @ (QuotaChange::Set { .. } | QuotaChange::Remove) } => {
+            ("quota", dir, change)
+        }
+        Op::SetPolicy { dir, change } => ("policy", dir, &**change),
+        _ => return Ok(()),
     };
     let role = &*context.role;
     let is_allowed = !(user.is_root() && poses_as_others(role));
     if role.node().is_none() && user.is_root() {
         let (from, dir) = (context.line.machine(), dir.id);
-        tracing::info!(%role, ?from, is_allowed, ?dir, ?change, "a client asks to change a quota");
+        tracing::info!(%role, ?from, is_allowed, ?dir, ?change, "a client asks to change a {what}");
     }
     permit(is_allowed)
 }
