@@ -7,6 +7,7 @@
 
 use tidewater_client::{Change, FsError, InodeNumber, Opened, Time, XattrChange, Xattrs};
 use tidewater_protocol::permissions::{changed_access, widens};
+use tidewater_protocol::write::SetTime;
 use tidewater_protocol::{Access, Entry, File};
 
 use super::outline::opened;
@@ -42,7 +43,12 @@ impl Draft {
             *counts = counts.map(|it| it.after(&now));
             Ok(())
         };
-        if now != Change::default() && !self.change_if_listed(change_listed).await? {
+        // A `touch` must reach the entry at once, or the file could expire while a job has it mapped. Even a change of nothing
+        // renews it. A writer that dates its own bytes, as `cp -p` does, is about to save them.
+        let dates_own_bytes = matches!(change.mtime, Some(SetTime::To(_)))
+            && self.writers.lock().rules.has_writes_of(caller.thread);
+        let renews = times != Change::default() && !dates_own_bytes;
+        if (renews || now != Change::default()) && !self.change_if_listed(change_listed).await? {
             later = *change;
         }
         {
