@@ -31,6 +31,7 @@ pub async fn admit(
     advice: &Advice,
 ) -> Result<Verdict, RpcError> {
     require_active_region(node, context)?;
+    require_active_origin(node, &request.op)?;
     primary_lease::admit(node).await?;
     // An outcome is kept until the horizon has passed its request's date, so a date far ahead
     // would have it kept for as long as the client cared to say. An honest client gets here
@@ -98,4 +99,13 @@ pub fn require_active_region(node: &Node, context: &Context) -> Result<(), RpcEr
         None => map.all_region_ids().all(is_active),
     };
     may_write.then_some(()).ok_or(RpcError::PrimaryUnreachable)
+}
+
+/// The same for the region that has a save's blocks. A voter that passes the save on may have an older map than this leader.
+fn require_active_origin(node: &Node, op: &Op) -> Result<(), RpcError> {
+    let Op::Save { file, .. } = op else { return Ok(()) };
+    let is_active = file
+        .layout()
+        .is_none_or(|it| node.map.read().region_state(it.origin) == RegionState::Active);
+    is_active.then_some(()).ok_or(RpcError::PrimaryUnreachable)
 }
