@@ -62,6 +62,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 ## Policies and backups
 
 - [policy-regions](policy-regions.md): who holds a record, and widening it
+- [policy-labels](policy-labels.md): what a lazy label may decide, and the gains that follow what has moved away
 - [policy-expiry](policy-expiry.md): a removal that no move or change of policy can be overtaken by
 - [keeping-erased-blocks](keeping-erased-blocks.md): batches that only uptime ends
 - [backups](backups.md): one instant of all shards, and reading it with no metadata node

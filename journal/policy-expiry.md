@@ -37,6 +37,4 @@ It reads a directory again only when that time is due, and at most 32 times in t
 ## What stands in the way
 
 - A directory of millions of files, of which some are always due, is read whole in each pass.
-- A pass takes at least 10 ms for each directory that it reads.
-- `restore` of a removed directory does not bring back its policy. One that had `never` then expires by the policy above it.
 - Empty directories stay.

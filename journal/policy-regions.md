@@ -58,7 +58,6 @@ A file that is renamed over a wider one could take over its regions, and the old
 - A reader outside the holders crosses the link for each read, beyond the courier's 5 s. There is no cache on flash.
 - Nothing narrows, which is where the disks are: a policy frees nothing that is stored already.
 - A copy widens the records that it shares, but not the entry that it came from. A later append to that file wants only the entry's regions.
-- `sync --contents` with no path, and `policy set`, wait for two looks at all shards between which no label has moved. Many moves a second of deep trees between policies could keep them waiting.
 - A home that has lost a record with a restore writes it again for all regions.
 
 ## The model test

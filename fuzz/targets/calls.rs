@@ -20,7 +20,7 @@ use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::node::{
     AwaitLeader, CatchUp, FindMetadata, GetSetMark, Hello, Instant, ReadClock, Status, TakeNumber,
 };
-use tidewater_protocol::policy::{FindCopies, GetPolicies, ListPolicies};
+use tidewater_protocol::policy::{FindCopies, GetPolicies, ListPolicies, WidenDirectory};
 use tidewater_protocol::quota::{GetRoom, ListOwners, ListQuotas, PurgeHistory};
 use tidewater_protocol::read::{
     AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup,
@@ -146,6 +146,7 @@ impl Attacker<'_> {
             Method::ListOwners => self.call::<ListOwners>(Meta).await,
             Method::GetPolicies => self.call::<GetPolicies>(Meta).await,
             Method::ListPolicies => self.call::<ListPolicies>(Meta).await,
+            Method::WidenDirectory => self.call::<WidenDirectory>(Meta).await,
             Method::FindCopies => self.call::<FindCopies>(Meta).await,
             Method::PurgeHistory => self.call::<PurgeHistory>(Meta).await,
             Method::LookForLost => self.call::<LookForLost>(Meta).await,

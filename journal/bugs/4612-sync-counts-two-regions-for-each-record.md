@@ -1,13 +1,15 @@
-# 4612: `sync --contents` counts two regions for each record, not for the file
+# 4612: `sync --contents` counted two regions for each record, not for the file
 
-**Open.** Found by the audit, on seed 436268, in round `placed-29166`.
+**Found by** the audit, on seed 436268.
 
 **Showed.** A directory's policy named the east. The west wrote a file there, and the north appended to it. `sync --contents` of the file exited with 0, and `stat` then named only the east (J4).
 
-**Cause, by reading.** `until_replicated` asks of each record by itself whether two regions have it, the named ones among them. The body was in the west and the east, and the append presumably in the north and the east. A region holds a file only if it holds all of its records.
+**Cause.** The wait asked of each record by itself whether two regions have it. The body was in the west and the east, and the append in the north and the east. That needs no policy.
 
-**What it costs.** No bytes: each record is in two regions, so the file outlasts the loss of any one (S3), and the missing copies are queued. But until those are made, no second region can serve it alone.
+**Fix.** A file of several records has a goal for each pair of regions that includes the named ones, and must reach one goal with all its records. The servers are asked as before, so it works during an upgrade.
 
-**Fix, not built.** The wait must intersect the holders of a version's records, as `stat` does. It was found minutes before the release's last tests.
+**Not chosen.** To demand every region that the entry wants. The command would then wait for a third region that is away, though two have the file.
 
-**Test.** No script, since it is a race between three copies. The audit's `placed` meets it rarely, and reports `sync-returns-early`. That check is unchanged.
+**Cost.** With three regions, up to three questions for each record of an appended or joined file.
+
+**Test.** The regression script 4612, in which a backlog each way makes the race certain.

@@ -1,13 +1,13 @@
-# 4642: the expiry of one hard link renews the others
+# 4642: the expiry of one hard link renewed the others
 
-**Open.** It makes files late, and never early.
+**Found by** the audit of policies.
 
-**Shows.** One file had five names under an expiry of 6 s. Four went after 7 s, and the last after 15 s. `policy show` moves such a name to the end of its list.
+**Showed.** One file had five names under an expiry of 6 s. Four went after 7 s, and the last after 15 s.
 
-**Cause.** A file [ages](../policy-expiry.md) from the last change of its entry, and the removal of one name rewrites the entries of all others. So only the removals that were decided together succeed, and the rest begin again. At worst each name takes the whole time.
+**Cause.** A file [ages](../policy-expiry.md) from the last change of its entry. When all other names have gone, the last one's entry is rewritten to drop its mark.
 
-**What a fix needs.** A time in the entry that the removal of another name leaves alone. That is a change of the stored format, and was not tried.
+**Fix.** Such an entry keeps the time that it had aged from. Any other write clears it.
 
-**Way out.** Use `cp`, which shares the bytes too, or remove such trees with `rm -r`.
+**Cost.** It takes format level 3.
 
-**Test.** `4642-expiry-of-one-hard-link-renews-the-others.py` is expected to fail.
+**Test.** The regression script 4642.

@@ -278,6 +278,8 @@ impl Loader<'_> {
                     moved_size: 0,
                     cut_short: None,
                     saved_early: None,
+                    awaited_by: None,
+                    unchanged_since: None,
                     regions: None,
                     access_changes: Default::default(),
                     xattrs: Xattrs::default(),

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
-use tidewater_client::{Client, FsError, Governed, Id, Policies};
-use tidewater_protocol::policy::{self, DirPolicy, Expiry, InForce, PolicyChange, RegionSet};
+use tidewater_client::{Client, FsError, Governed, Policies};
+use tidewater_protocol::policy::{self, Expiry, InForce, PolicyChange, RegionSet};
 use tidewater_protocol::{ClusterMap, DirId, Name, Time};
 
 use crate::exit::Exit;
@@ -36,7 +36,7 @@ pub struct Policy {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Give a directory a policy, or change the settings that are named. Only root may
+    /// Give a directory a policy, or change the settings that are named. Only an admin may
     ///
     /// Files that are there are copied to regions that are added, and stay in those that are taken away.
     /// The time until they expire begins again.
@@ -66,7 +66,7 @@ enum Action {
         #[arg(long)]
         json: bool,
     },
-    /// Take a directory's policy away, so that those above it decide. Only root may
+    /// Take a directory's policy away, so that those above it decide. Only an admin may
     #[command(after_help = "Example:\n  tidewater policy remove /scratch")]
     Remove { path: PathBuf },
 }
@@ -102,6 +102,13 @@ fn parse_regions(map: &ClusterMap, text: &str) -> Result<RegionSet> {
 #[derive(Serialize)]
 struct PolicyRow {
     path: String,
+    #[serde(flatten)]
+    policy: ShownPolicy,
+}
+
+/// A policy in JSON.
+#[derive(Serialize)]
+pub struct ShownPolicy {
     regions: Option<Vec<String>>,
     expire_after_s: Option<u64>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -139,8 +146,13 @@ impl Extend<Option<(Time, Vec<u8>)>> for Soonest {
 
 impl PolicyRow {
     fn new(map: &ClusterMap, path: String, policy: policy::Policy) -> PolicyRow {
-        PolicyRow {
-            path,
+        PolicyRow { path, policy: ShownPolicy::new(map, policy) }
+    }
+}
+
+impl ShownPolicy {
+    pub fn new(map: &ClusterMap, policy: policy::Policy) -> ShownPolicy {
+        ShownPolicy {
             regions: policy.regions.map(|it| names(map, it)),
             expire_after_s: policy.lifetime().map(|it| it.as_secs()),
             never_expires: policy.expiry == Some(Expiry::Never),
@@ -187,9 +199,6 @@ impl Policy {
             Action::Set { path, regions, expire_after: expiry } => {
                 let client = options.writer().await?;
                 let regions = regions.map(|it| parse_regions(&client.map(), &it)).transpose()?;
-                if matches!(expiry, Some(Expiry::After(_))) {
-                    spare_gateways(&client, &path).await.with_context(|| named(&path))?;
-                }
                 let set = PolicyChange::Set(policy::Policy { regions, expiry });
                 change(&client, &path, set).await.with_context(|| named(&path))
             }
@@ -203,16 +212,6 @@ impl Policy {
             }
         }
     }
-}
-
-/// The S3 gateways keep their keys and uploads in files below the root.
-async fn spare_gateways(client: &Client, path: &Path) -> Result<()> {
-    // The change itself says what is wrong with the path.
-    let is_top = client.stat(path).await.is_ok_and(|it| it.id == Id::Directory(DirId::ROOT));
-    if is_top && client.user().is_root() {
-        tidewater_s3::spare_from_expiry(client).await?;
-    }
-    Ok(())
 }
 
 async fn change(client: &Client, path: &Path, change: PolicyChange) -> Result<()> {
@@ -242,8 +241,7 @@ async fn list(client: &Client, json: bool) -> Result<()> {
 
 async fn show(client: &Client, path: &Path, json: bool) -> Result<()> {
     let (map, policies) = (client.map(), Policies::of(client));
-    let dirs = policies.above(path).await?;
-    let InForce { policy, .. } = InForce::at_end_of(&dirs);
+    let (dirs, InForce { policy, .. }) = policies.in_force(path).await?;
     let mut next = Vec::new();
     if policy.lifetime().is_some() || has_expiry_below(client, &dirs).await? {
         match next_files(client, path).await {
@@ -271,14 +269,14 @@ async fn show(client: &Client, path: &Path, json: bool) -> Result<()> {
 }
 
 /// Whether a directory below the last of `dirs` has an expiry. If none has, the tree need not be walked.
-async fn has_expiry_below(client: &Client, dirs: &[DirPolicy]) -> Result<bool> {
+async fn has_expiry_below(client: &Client, dirs: &[DirId]) -> Result<bool> {
     let (listed, depth) = (Policies::of(client).list().await?, dirs.len().saturating_sub(1));
     let expiring = listed.iter().filter(|(_, policy)| policy.lifetime().is_some());
     for names in BTreeSet::from_iter(expiring.filter_map(|(names, _)| names.get(..depth))) {
         let steps = names.iter().map(|name| [name.as_bytes(), b"/"].concat());
         let path = Vec::from_iter(b"/".iter().copied().chain(steps.flatten()));
         let found = client.directories_to(&path[..]).await;
-        if found.is_ok_and(|ids| ids.into_iter().eq(dirs.iter().skip(1).map(|it| it.dir))) {
+        if found.is_ok_and(|ids| ids == dirs[1..]) {
             return Ok(true);
         }
     }
@@ -288,9 +286,9 @@ async fn has_expiry_below(client: &Client, dirs: &[DirPolicy]) -> Result<bool> {
 async fn next_files(client: &Client, top: &Path) -> tidewater_client::Result<Vec<NextFile>> {
     let snapshot = client.snapshot().await?;
     let time = snapshot.lookup(top).await?.time;
-    let expiry = |Governed { path, found, in_force }| {
-        let InForce { policy, since } = in_force?;
-        Some((since.max(found.value.since) + policy.lifetime()?, path))
+    let expiry = |Governed { path, found, in_force, .. }| {
+        let InForce { policy, since, .. } = in_force?;
+        Some((since.max(found.value.ages_from()) + policy.lifetime()?, path))
     };
     let visit = Policies::of(&snapshot).visit((top, time), |_| true, |it| ready(Ok(expiry(it))));
     let Soonest(files) = visit.await?;

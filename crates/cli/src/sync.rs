@@ -33,9 +33,16 @@ impl Sync {
             client.sync().await?;
         } else if self.paths.is_empty() {
             client.sync_contents().await?;
-            if let lost @ 1.. = client.status().await?.lost_files(client.region()) {
-                let files = count(lost as usize, "file");
-                eprintln!("Not waited for: {files} that no region has. See `tidewater status`.");
+            let status = client.status().await?;
+            // A file that a policy keeps only here has no copy queued, so only its spans are known to be lost.
+            let spans =
+                status.storage.get(usize::from(client.region().0)).map_or(0, |it| it.lost_spans);
+            let lost = match status.lost_files(client.region()) {
+                0 => (spans > 0).then(|| format!("the files of {}", count(spans as usize, "span"))),
+                files => Some(count(files as usize, "file")),
+            };
+            if let Some(lost) = lost {
+                eprintln!("Not waited for: {lost} that no region has. See `tidewater status`.");
             }
         }
         let mut lone = Vec::new();

@@ -220,7 +220,7 @@ async fn if_prunable(client: &Client, dir: &Timed<DirId>) -> Result<Option<Acces
     let then = client.at(dir.time);
     let access = then.stat(dir.value).await?.access;
     let is_prunable = is_only_implied(&then.xattrs(dir.value).await?.value, access)
-        && client.list_removed(dir.value, None).await?.emptied.quota.is_none();
+        && client.list_removed(dir.value, None).await?.emptied.settings() == Default::default();
     Ok(is_prunable.then_some(access))
 }
 

@@ -12,7 +12,7 @@ use tidewater_protocol::policy::{
 use tidewater_protocol::read::{Found, Listed};
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{DirId, Entry, FsError, GroupId, Name, RpcError, ShardId, Time, Timed};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::copying::Copying;
 use crate::path::{Ending, Path};
@@ -24,6 +24,9 @@ use crate::{AsPath, Client, Error, Result, TreeEntry};
 /// A guess: half of the time between two looks of a shard's leader.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A region that keeps up is heard to show an entry within this time, and is not left out just because the entry is new. A guess.
+const NEWS_OF_MARKS: Duration = Duration::from_millis(1500);
+
 /// How many directories or shards are asked about at once. A guess.
 const PARALLEL_CALLS: usize = 64;
 
@@ -31,10 +34,22 @@ const PARALLEL_CALLS: usize = 64;
 #[derive(Clone, Copy)]
 pub struct Policies<'a>(&'a Client);
 
+/// Where a path leads.
+struct Way {
+    /// The names from `base` down to `dir`, with no link or `..` among them.
+    base: DirId,
+    names: Vec<Name>,
+    dir: DirId,
+    /// The file in that directory, unless the path names the directory itself.
+    file: Option<Timed<Found>>,
+}
+
 /// A file, and the policy of its directory.
 pub struct Governed {
     /// Its path from the top of the tree, which is empty if it is the top itself.
     pub path: Vec<u8>,
+    /// The directory that it is in.
+    pub dir: DirId,
     /// Its entry.
     pub found: Timed<Found>,
     /// There is none in a snapshot, or if its directory has been removed since.
@@ -47,7 +62,7 @@ impl<'a> Policies<'a> {
         Policies(client)
     }
 
-    /// Changes the policy of a directory, which only root may. Nothing expires by the old one once this has returned.
+    /// Changes the policy of a directory, which takes an admin. Nothing expires by the old one once this has returned.
     /// New files far below may go by the old regions [for a moment](Policies::until_spread), and are then given the new ones too.
     pub async fn change(self, path: impl AsPath, change: PolicyChange) -> Result<Time> {
         let (path, change) = (Path::new(path)?, Since::in_base(change));
@@ -72,11 +87,50 @@ impl<'a> Policies<'a> {
         self.0.call_replica(GroupId::Coordinator, &call).await
     }
 
-    /// The directories from the root down to the one at `path`, or to the one that the file at `path` is in.
-    pub async fn above(self, path: impl AsPath) -> Result<Vec<DirPolicy>> {
-        let (dir, _) = self.find(&path).await?;
-        let call = GetPolicies { dir, seen: self.present().await?, is_alone: false };
-        self.ask(call).await?.map_err(|no| Error::FsError(no, self.0.seen()))
+    /// The directories from the root down to the one at `path`, or to the one that the file at `path` is in, and what is in force there.
+    pub async fn in_force(self, path: impl AsPath) -> Result<(Vec<DirId>, InForce)> {
+        let (way, seen) = (self.find(&path).await?, self.present().await?);
+        self.descend(&way, seen).await?.map_err(|no| Error::FsError(no, self.0.seen()))
+    }
+
+    /// Goes down by the entries, since the parent that a directory's own shard names may be out of date.
+    async fn descend(
+        self,
+        way: &Way,
+        seen: Time,
+    ) -> Result<Result<(Vec<DirId>, InForce), FsError>> {
+        let (mut dirs, mut in_force) =
+            match self.ask(GetPolicies { dir: way.base, seen, is_alone: false }).await? {
+                Ok(above) => {
+                    (Vec::from_iter(above.iter().map(|it| it.dir)), InForce::at_end_of(&above))
+                }
+                Err(no) => return Ok(Err(no)),
+            };
+        let mut parent = way.base;
+        for name in &way.names {
+            let (child, since) = match self.subdirectory((parent, name.as_bytes()), seen).await? {
+                Ok(found) => found,
+                Err(no) => return Ok(Err(no)),
+            };
+            in_force = in_force.in_entry((parent, name.as_bytes(), since), child);
+            parent = child.dir;
+            dirs.push(parent);
+        }
+        Ok(Ok((dirs, in_force)))
+    }
+
+    /// The own policy of the directory `at` a path, and since when it has had that name.
+    async fn subdirectory(
+        self,
+        at: (DirId, &[u8]),
+        seen: Time,
+    ) -> Result<Result<(DirPolicy, Time), FsError>> {
+        let Found { entry: Entry::Directory(dir), since, .. } = self.0.lookup(at).await?.value
+        else {
+            return Ok(Err(FsError::NotDirectory));
+        };
+        let reply = self.ask(GetPolicies { dir, seen, is_alone: true }).await?;
+        Ok(reply.and_then(|mut it| Ok((it.pop().ok_or(FsError::NotFound)?, since))))
     }
 
     /// A time that has every change which this region shows.
@@ -88,8 +142,7 @@ impl<'a> Policies<'a> {
         self.0.call_replica(self.0.map().shards.of(call.dir).into(), &call).await
     }
 
-    /// The directory at `path`, or the file at `path` with the directory that it is in.
-    async fn find(self, path: &impl AsPath) -> Result<(DirId, Option<Timed<Found>>)> {
+    async fn find(self, path: &impl AsPath) -> Result<Way> {
         let path = Path::new(path)?;
         let mut walk = Walk::new(self.0, &path, Purpose::Read);
         loop {
@@ -104,7 +157,9 @@ impl<'a> Policies<'a> {
                 Err(error) => Err(error),
             };
             if walk.stands(&found).await? {
-                return found;
+                let ((dir, file), path) = (found?, &walk.path);
+                let end = if file.is_some() { path.before(path.end()) } else { path.end() };
+                return Ok(Way { base: path.base, names: path.names(end)?, dir, file });
             }
         }
     }
@@ -116,53 +171,78 @@ impl<'a> Policies<'a> {
         is_wanted: impl Fn(&crate::FileStat) -> bool,
         visit: impl Fn(Governed) -> F,
     ) -> Result<C> {
-        let (top, file) = self.find(&path).await?;
-        let above = self.ask(GetPolicies { dir: top, seen: time, is_alone: false }).await?;
-        let in_force = above.ok().map(|dirs| InForce::at_end_of(&dirs));
-        if let Some(found) = file {
+        let way = self.find(&path).await?;
+        let (top, in_force) = (way.dir, self.descend(&way, time).await?.ok().map(|it| it.1));
+        if let Some(found) = way.file {
             let mut all = C::default();
-            all.extend([visit(Governed { path: Vec::new(), found, in_force }).await?]);
+            all.extend([visit(Governed { path: Vec::new(), dir: top, found, in_force }).await?]);
             return Ok(all);
         }
         let mut tree = self.0.list_tree(top).await?.value;
-        let by_dir = &self.in_force_in(&tree, time, in_force).await?;
+        let by_dir = &self.in_force_in((top, &tree), time, in_force).await?;
         tree.retain(|it| matches!(&it.listed, Listed::File(file) if is_wanted(file)));
         let visit = &visit;
         let look_up = |TreeEntry { path, .. }| async move {
             let found = self.0.lookup((top, &path[..])).await?;
-            visit(Governed { in_force: by_dir.get(parent_of(&path)).copied(), path, found }).await
+            let (dir, in_force) = by_dir[split(&path).0];
+            visit(Governed { path, dir, found, in_force }).await
         };
         stream::iter(tree).map(look_up).buffer_unordered(2 * PARALLEL_CALLS).try_collect().await
     }
 
-    /// What is in force in each directory of a `tree`, by its path.
+    /// Each directory of a `tree` and what is in force there, by its path.
     async fn in_force_in(
         self,
-        tree: &[TreeEntry],
+        (top, tree): (DirId, &[TreeEntry]),
         seen: Time,
         at_top: Option<InForce>,
-    ) -> Result<BTreeMap<Vec<u8>, InForce>> {
-        let Some(at_top) = at_top else { return Ok(BTreeMap::new()) };
+    ) -> Result<BTreeMap<Vec<u8>, (DirId, Option<InForce>)>> {
         let dirs = Vec::from_iter(tree.iter().filter_map(|it| match it.listed {
             Listed::Directory(dir) => Some((it.path.clone(), dir)),
             Listed::File(_) => None,
         }));
+        let ids = dirs.iter().map(|(path, dir)| (path.clone(), *dir));
+        let ids = &BTreeMap::from_iter(ids.chain([(Vec::new(), top)]));
         let ask = |(path, dir): (Vec<u8>, DirId)| async move {
-            Ok::<_, Error>((path, self.ask(GetPolicies { dir, seen, is_alone: true }).await?))
+            let (above, name) = split(&path);
+            let own = match at_top {
+                Some(_) => self.subdirectory((ids[above], name), seen).await?.ok(),
+                None => None,
+            };
+            Ok::<_, Error>((path, dir, own))
         };
         let mut replies = stream::iter(dirs).map(ask).buffered(PARALLEL_CALLS);
-        let mut by_dir = BTreeMap::from([(Vec::new(), at_top)]);
-        while let Some((path, reply)) = replies.try_next().await? {
-            if let (Some(&above), Ok([own])) = (by_dir.get(parent_of(&path)), reply.as_deref()) {
-                by_dir.insert(path, above.in_child(own));
-            }
+        let mut by_dir = BTreeMap::from([(Vec::new(), (top, at_top))]);
+        while let Some((path, dir, own)) = replies.try_next().await? {
+            let (above, name) = split(&path);
+            let (parent, above) = by_dir[above];
+            let in_force =
+                above.zip(own).map(|(it, (own, since))| it.in_entry((parent, name, since), own));
+            by_dir.insert(path, (dir, in_force));
         }
         Ok(by_dir)
     }
 
     /// Which regions are to keep a file's bytes and which have them, as far as this region has heard. The user must be
-    /// allowed to read it. Bytes that live in the metadata are everywhere.
+    /// allowed to read it. Bytes that live in the metadata are in each region that shows the entry.
     pub async fn copies(self, found: &Timed<Found>) -> Result<Copies> {
+        let (mut copies, Found { entry, since, .. }) =
+            (self.copies_of_records(found).await?, &found.value);
+        let may_have_inline =
+            matches!(entry, Entry::File(it) if it.whole_record().is_none() || it.tail.is_some());
+        if may_have_inline && copies.held.iter().any(|&it| it != self.0.region()) {
+            let mut shown = self.0.regions_showing(*since).await?;
+            let until = Instant::now() + NEWS_OF_MARKS.saturating_sub(self.0.now().since(*since));
+            while Instant::now() < until && !copies.held.iter().all(|it| shown.contains(it)) {
+                sleep(POLL_INTERVAL).await;
+                shown = self.0.regions_showing(*since).await?;
+            }
+            copies.held.retain(|it| *it == self.0.region() || shown.contains(it));
+        }
+        Ok(copies)
+    }
+
+    pub(crate) async fn copies_of_records(self, found: &Timed<Found>) -> Result<Copies> {
         let mut copies = Copies::of_nothing(self.0.map().region_ids());
         let Entry::File(file) = &found.value.entry else {
             return Err(Error::FsError(FsError::IsDirectory, found.time));
@@ -191,22 +271,29 @@ impl<'a> Policies<'a> {
         self.until_done(time, |work| work.unspread.into_iter().chain(work.unwidened).min()).await
     }
 
-    /// Work goes from shard to shard, and one look at each could miss it. So it takes two looks in which no shard has passed any on.
+    /// Work goes from shard to shard, and one look at each could miss it. So it takes two looks, between which no shard has
+    /// passed on any work of the changes up to `time`.
     async fn until_done(self, time: Time, oldest: fn(&PolicyWork) -> Option<Time>) -> Result<()> {
         let client = self.0;
         let mut copying = Copying::new(vec![client.region()], time, client.timeout);
-        let (mut last, mut was_done) = (None, false);
+        let (mut last, mut was_done) = (Vec::new(), false);
         loop {
             let status = client.status().await?;
-            let work = |shard| Some(status.newest_in(shard, client.region())?.policy_work);
+            let work = |shard| Some(status.newest_in(shard, client.region())?.policy_work.as_ref());
             let all: Option<Vec<_>> = client.map().shards.all().map(work).collect();
-            let all = all.map(|all| Vec::from_iter(all.into_iter().flatten()));
-            let is_done = all.as_ref().is_some_and(|all| {
-                all.iter().all(|work| oldest(work).is_none_or(|cause| cause > time))
-            });
-            let spreads = all.as_ref().map(|all| all.iter().map(|it| it.spreads).sum::<u64>());
-            let has_moved = spreads.is_some() && std::mem::replace(&mut last, spreads) != spreads;
-            if all.is_some_and(|all| all.is_empty()) || (was_done && is_done && !has_moved) {
+            let (mut is_done, mut has_moved) = (false, false);
+            if let Some(all) = all {
+                if all.iter().all(Option::is_none) {
+                    return Ok(());
+                }
+                is_done =
+                    all.iter().flatten().all(|it| oldest(it).is_none_or(|cause| cause > time));
+                has_moved = all.iter().zip(&last).any(|(now, &spreads)| {
+                    now.is_some_and(|it| it.last_spread_for(time) > spreads)
+                });
+                last = all.iter().map(|it| it.map_or(0, |it| it.spreads)).collect();
+            }
+            if was_done && is_done && !has_moved {
                 return Ok(());
             }
             if has_moved && !is_done {
@@ -237,6 +324,9 @@ impl<'a> Policies<'a> {
     }
 }
 
-fn parent_of(path: &[u8]) -> &[u8] {
-    &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)]
+/// The path of an entry's directory, and its name.
+fn split(path: &[u8]) -> (&[u8], &[u8]) {
+    path.iter()
+        .rposition(|&byte| byte == b'/')
+        .map_or((&[], path), |at| (&path[..at], &path[at + 1..]))
 }

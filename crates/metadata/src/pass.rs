@@ -73,6 +73,7 @@ impl Pass<'_> {
             let readers = READERS_PER_SET * node.map().sets(node.primary).len();
             reads.buffer_unordered(readers).try_collect::<()>().await?;
             mending::run(node, &pass).await?;
+            crate::policies::mend_after_loss(node).await;
         }
         join_all(pass.began.iter().map(|(&shard, &it)| node.take_step(shard, Step::End(it)))).await;
         Ok(())

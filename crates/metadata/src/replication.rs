@@ -90,21 +90,22 @@ impl Node {
                     let record = files.copies(state, id)?.zip(files.layout(state, id)?);
                     records.extend(record.map(|(copies, layout)| (id, copies, layout)));
                 }
-                Ok(records)
+                Ok((!files.may_have_lost(state, file)?).then_some(records))
             });
             copied.push(records.await?);
         }
         // A chore that is done says only that the region had the file once.
-        let doubts = match copied.iter().flatten().any(|it| it.1.held.len() >= least(&it.1)) {
-            true => {
-                let registry = map.replicas(GroupId::Registry, self.region);
-                let lags =
-                    map.region_ids().map(|it| (it, self.now().since(marks[usize::from(it.0)])));
-                let away = lags.filter(|it| believes_absent && it.1 > MAX_LAG).collect();
-                self.call_any(registry, &ListDoubts { heard_within, away }).await?
-            }
-            false => BTreeMap::new(),
-        };
+        let doubts =
+            match copied.iter().flatten().flatten().any(|it| it.1.held.len() >= least(&it.1)) {
+                true => {
+                    let registry = map.replicas(GroupId::Registry, self.region);
+                    let lags =
+                        map.region_ids().map(|it| (it, self.now().since(marks[usize::from(it.0)])));
+                    let away = lags.filter(|it| believes_absent && it.1 > MAX_LAG).collect();
+                    self.call_any(registry, &ListDoubts { heard_within, away }).await?
+                }
+                false => BTreeMap::new(),
+            };
         let is_replicated = |(file, copies, layout): (FileId, Copies, Layout)| {
             let can_read =
                 |it: &&RegionId| doubts.get(it).is_some_and(|it| !it.cover(file, &layout));
@@ -112,7 +113,10 @@ impl Node {
             sound.len() >= least(&copies)
                 && map.region_ids().all(|it| !named.contains(it) || sound.contains(&&it))
         };
-        Ok(copied.into_iter().map(|it| it.into_iter().all(is_replicated)).collect())
+        Ok(copied
+            .into_iter()
+            .map(|it| it.is_some_and(|it| it.into_iter().all(is_replicated)))
+            .collect())
     }
 
     async fn find_tails(
@@ -195,7 +199,12 @@ impl Node {
 
     /// Those of `held` whose replacement is in two regions, is purged, or is about to be, and the names
     /// of the directories that are no longer kept. See [`AreReplicated::believes_absent`].
-    pub async fn releasable(&self, held: Vec<HeldVersion>, believes_absent: bool) -> Vec<Removed> {
+    pub async fn releasable(
+        &self,
+        mut held: Vec<HeldVersion>,
+        believes_absent: bool,
+    ) -> Vec<Removed> {
+        crate::policies::demand_second_copies(self, &mut held).await;
         let (mut files, mut dirs) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for version in &held {
             match version.waits_for {
@@ -215,7 +224,7 @@ impl Node {
             // A call is judged by its latest version, which a region that is away may not show.
             let passed = if believes_absent { self.lowest_mark() } else { Time::MAX };
             let (shown, later): (Vec<_>, Vec<_>) =
-                waits.into_iter().partition(|it| it.1.version.until <= passed);
+                waits.into_iter().partition(|it| it.1.replaced <= passed);
             let alike = [&shown, &later].map(|it| it.chunk_by(|a, b| a.1.demand == b.1.demand));
             let calls = alike.into_iter().flatten().flat_map(|it| it.chunks(REPLACEMENTS_PER_CALL));
             for few in Vec::from_iter(calls) {
@@ -257,7 +266,7 @@ impl Node {
         waits: Vec<(FileId, &HeldVersion)>,
         believes_absent: bool,
     ) -> Result<Vec<Removed>, RpcError> {
-        let replaced = waits.iter().map(|(_, held)| held.version.until).max().unwrap_or_default();
+        let replaced = waits.iter().map(|(_, held)| held.replaced).max().unwrap_or_default();
         let files = waits.iter().map(|&(file, _)| file).collect();
         let call = AreReplicated {
             shard: home,
@@ -293,10 +302,10 @@ impl Node {
         let (home, mut next) = (tail.id.home(), Some(0));
         while let Some(offset) = next {
             let call = GetExtents { tail, offset, seen: held.since };
-            let Ok(page) = self.ask_home(home, &call).await? else { break };
-            for call in
-                AreReplicated::calls(tail.records_on(&page).collect(), held.since, Duration::MAX)
-            {
+            // If a page is missing, the home says whether the tail has been purged or lost.
+            let page = self.ask_home(home, &call).await?.ok();
+            let records = page.as_ref().map_or(vec![tail.id], |it| tail.records_on(it).collect());
+            for call in AreReplicated::calls(records, held.since, Duration::MAX) {
                 if self
                     .ask_home(home, &AreReplicated { believes_absent, demand: held.demand, ..call })
                     .await?
@@ -305,7 +314,7 @@ impl Node {
                     return Ok(false);
                 }
             }
-            next = tail.goes_on_at(&page);
+            next = page.and_then(|it| tail.goes_on_at(&it));
         }
         Ok(true)
     }

@@ -207,6 +207,9 @@ methods! {
     172 GetOwnPolicies: Meta,
     174 SendPolicyLabels: Meta,
     175 WidenFiles: Meta,
+    177 WidenDirectory: Reader,
+    188 UsesPolicies: Meta,
+    190 MendLabels: Meta,
 
     // Snapshots: 230 to 245.
     230 FindSnapshot: Reader,

@@ -117,6 +117,13 @@ pub struct File {
     /// The regions that are to keep it, if it was made under a [policy](crate::policy), or of bytes that were. They only grow.
     #[serde(default, with = "Added::<4580>")]
     pub regions: Option<Since<2, crate::policy::RegionSet>>,
+    /// Set if it is kept in one region, and a version that wanted two is held for it. That version ended at this time, under
+    /// the name that this file had then.
+    #[serde(default, with = "Added::<934>")]
+    pub awaited_by: Option<Since<3, crate::Time>>,
+    /// Set if its entry last changed only because another of its names was removed. It expires by this earlier time.
+    #[serde(default, with = "Added::<939>")]
+    pub unchanged_since: Option<Since<3, crate::Time>>,
     /// How often its permissions have been set.
     pub access_changes: AccessChanges,
     /// Its extended attributes.

@@ -96,6 +96,8 @@ pub enum Bug {
     LeaveOlderRecordsNarrow,
     /// The files of a directory whose label gains regions stay where they are.
     SkipPolicySweep,
+    /// No label of a policy is passed on. That may delay work, and must change no answer.
+    StopSpreading,
     /// A version that was in two regions is released for a replacement that a policy keeps in one.
     ReleaseForOneCopy,
     /// An expiry takes effect although its directory has been moved, or its policy changed, since it was decided.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Added;
 use crate::{DirId, File, FileId, FsError, Name, RegionId, ShardId, Tail, Time, User, call};
 
 /// Some regions.
@@ -163,7 +164,7 @@ pub enum Demand {
 }
 
 /// How far a shard has got with what policies ask of it.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PolicyWork {
     /// The time of the earliest change whose labels it has yet to pass on.
     pub unspread: Option<Time>,
@@ -171,6 +172,45 @@ pub struct PolicyWork {
     pub unwidened: Option<Time>,
     /// How often it has passed labels on. Shards are asked one by one, and this shows work that has moved between them.
     pub spreads: u64,
+    /// Which changes that was for. Work that only later changes have caused keeps no client waiting.
+    #[serde(default, with = "Added::<930>")]
+    pub recent: RecentSpreads,
+}
+
+/// When a shard last passed on the labels of changes up to any given time, by its count of [`PolicyWork::spreads`].
+///
+/// Each pair is a time and a count, and both rise. To keep the list short, a change may be taken for an earlier one.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecentSpreads(Vec<(Time, u64)>);
+
+impl RecentSpreads {
+    /// Changes this close together share a pair. With the length, that covers the time between a client's two looks. Guesses.
+    const GRAIN: Duration = Duration::from_millis(500);
+    const MAX_LEN: usize = 32;
+
+    /// For a replica that has just started, and does not know what its `spreads` so far were for.
+    pub fn unknown(spreads: u64) -> RecentSpreads {
+        RecentSpreads(vec![(Time::ZERO, spreads)])
+    }
+
+    /// Notes that the spread with this `count` was for changes from the time `cause` on.
+    pub fn note(&mut self, cause: Time, count: u64) {
+        self.0.retain(|it| it.0 <= cause);
+        match self.0.last_mut() {
+            Some(last) if cause.since(last.0) < Self::GRAIN => last.1 = count,
+            _ => self.0.push((cause, count)),
+        }
+        if self.0.len() > Self::MAX_LEN {
+            self.0[0].1 = self.0.remove(1).1;
+        }
+    }
+}
+
+impl PolicyWork {
+    /// The count of the last spread for any change up to `time`. For a server that does not tell, that is its last of all.
+    pub fn last_spread_for(&self, time: Time) -> u64 {
+        self.recent.0.iter().rfind(|it| it.0 <= time).map_or(self.spreads, |it| it.1)
+    }
 }
 
 /// Reads a directory's own policy, and those of the directories above it. The reply begins with the highest.
@@ -185,20 +225,33 @@ pub struct GetPolicies {
 }
 call!(GetPolicies => Result<Vec<DirPolicy>, FsError>);
 
+/// Has the files that a directory has had since a time given the regions that the policies above it want, without waiting for its label.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WidenDirectory {
+    /// The directory.
+    pub dir: DirId,
+    /// The time at which the client listed it.
+    pub seen: Time,
+}
+call!(WidenDirectory => ());
+
 /// One directory in the reply to [`GetPolicies`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DirPolicy {
     /// The directory.
     pub dir: DirId,
-    /// The one that it is in.
+    /// The one that it is in, by its own shard. After a restore of that shard, only the parent's entry is to be believed.
     pub parent: DirId,
-    /// Since when it has been there.
+    /// Since when it has had that parent. A rename within the parent shows only in the entry.
     pub moved: Time,
     /// Its own policy.
     pub own: Policy,
     /// When that was last set or removed.
     pub changed: Time,
 }
+
+/// The directory in the root where the S3 gateways keep their keys and uploads as files. Nothing below it ever expires.
+pub const S3_HOME: &str = ".s3";
 
 /// The policy that decides for the files of one directory.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -207,6 +260,7 @@ pub struct InForce {
     pub policy: Policy,
     /// Since when the directory has been under that expiry, with no change of a policy on the way down.
     pub since: Time,
+    is_in_s3_home: bool,
 }
 
 impl InForce {
@@ -217,11 +271,25 @@ impl InForce {
 
     /// What is in force in a subdirectory.
     pub fn in_child(self, child: &DirPolicy) -> InForce {
-        let since = match child.own.expiry {
+        let own = Policy { expiry: child.own.expiry.filter(|_| !self.is_in_s3_home), ..child.own };
+        let since = match own.expiry {
             Some(_) => child.changed,
             None => self.since.max(child.changed).max(child.moved),
         };
-        InForce { policy: child.own.or(self.policy), since }
+        InForce { policy: own.or(self.policy), since, ..self }
+    }
+
+    /// The same for one that `parent` has listed under `name` since that time.
+    pub fn in_entry(
+        self,
+        (parent, name, since): (DirId, &[u8], Time),
+        child: DirPolicy,
+    ) -> InForce {
+        let mut below = self.in_child(&DirPolicy { moved: since, ..child });
+        if (parent, name) == (DirId::ROOT, S3_HOME.as_bytes()) {
+            (below.policy.expiry, below.is_in_s3_home) = (Some(Expiry::Never), true);
+        }
+        below
     }
 }
 
@@ -285,3 +353,22 @@ pub struct CopyOut {
     pub from: Option<FileId>,
 }
 call!(CopyOut => Option<FileId>);
+
+#[test]
+fn a_spread_never_passes_for_that_of_a_later_change_and_later_changes_soon_stop_counting() {
+    let at = |tenths: u64| Time::ZERO + Duration::from_millis(100 * tenths);
+    let (mut work, mut causes) = (PolicyWork::default(), Vec::new());
+    work.recent = RecentSpreads::unknown(0);
+    for count in 1..1000 {
+        causes.push(if count % 97 == 0 { count / 2 } else { count });
+        work.spreads = count;
+        work.recent.note(at(causes[causes.len() - 1]), count);
+        for asked in 0..count {
+            let last = causes.iter().rposition(|&it| it <= asked).map_or(0, |it| it as u64 + 1);
+            assert!(work.last_spread_for(at(asked)) >= last);
+        }
+        if count % 97 > 20 {
+            assert!(work.last_spread_for(at(count - 10)) < count);
+        }
+    }
+}

@@ -80,6 +80,16 @@ pub struct Found {
     pub entry: Entry,
 }
 
+impl Found {
+    /// When the time until a file expires last began again by a change of its own.
+    pub fn ages_from(&self) -> Time {
+        match &self.entry {
+            Entry::File(file) => file.unchanged_since.map_or(self.since, Since::into_inner),
+            Entry::Directory(_) => self.since,
+        }
+    }
+}
+
 /// Asks what has become of a file that had a name at some time. The answer is [`FsError::NotFound`] if it
 /// has not had that name since, or left it before the history begins.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -263,6 +273,19 @@ pub struct Emptied {
     /// Between these times, processes that were emptying it ran until they were killed.
     #[serde(default, with = "Added::<6808>")]
     pub interrupted: Option<Since<1, (Time, Time)>>,
+    /// The policy that ended with it.
+    #[serde(default, with = "Added::<932>")]
+    pub policy: Option<Since<3, crate::policy::Policy>>,
+}
+
+impl Emptied {
+    /// What ended with the directory, and comes back with a restore.
+    pub fn settings(&self) -> crate::successors::DirSettings {
+        crate::successors::DirSettings {
+            quota: self.quota.map(|it| *it),
+            policy: self.policy.map(|it| *it),
+        }
+    }
 }
 
 impl RemovedPage {

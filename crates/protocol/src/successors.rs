@@ -9,7 +9,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Added;
+use crate::codec::{Added, Since};
+use crate::policy::Policy;
 use crate::quota::Amount;
 use crate::write::Removed;
 use crate::{Access, DirId, Inode, InodeNumber, Name, Time, call};
@@ -140,6 +141,25 @@ pub struct Succession {
     pub listed: Vec<InodeNumber>,
     /// The limits that a directory had when it was removed.
     pub quota: Option<Amount>,
+    /// The policy that it had.
+    #[serde(default, with = "Added::<931>")]
+    pub policy: Option<Since<3, Policy>>,
+}
+
+/// All that an admin can set on a directory. `restore` and `rejoin` take it apart field by field, so neither can overlook one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct DirSettings {
+    /// The limits of its quota.
+    pub quota: Option<Amount>,
+    /// Its own policy.
+    pub policy: Option<Policy>,
+}
+
+impl DirSettings {
+    /// These, and those of `other` where there are none.
+    pub fn or(self, other: DirSettings) -> DirSettings {
+        DirSettings { quota: self.quota.or(other.quota), policy: self.policy.or(other.policy) }
+    }
 }
 
 /// Asks a replica of its shard for the permissions that a copy of `original` must stay

@@ -1,8 +1,8 @@
 //! The directories in which all gateways keep what they share.
 
-use tidewater_client::{Change, Client, FsError, Policies, Result};
-use tidewater_protocol::policy::{Expiry, Policy, PolicyChange};
+use tidewater_client::{Change, Client, FsError, Result};
 
+/// The metadata servers know it as [`S3_HOME`](tidewater_protocol::policy::S3_HOME), and expire nothing below it.
 const HOME: &str = "/.s3";
 pub const KEYS: &str = "/.s3/keys";
 pub const UPLOADS: &str = "/.s3/uploads";
@@ -15,22 +15,11 @@ pub fn without_links(client: &Client) -> Client {
     client.without_links_in_last(usize::MAX)
 }
 
-/// Gives these directories the expiry `never`, unless they have one of their own. Root calls this before it gives `/` an
-/// expiry, which would remove every key.
-pub async fn spare_from_expiry(client: &Client) -> Result<()> {
-    prepare(client).await?;
-    let policies = || Policies::of(client);
-    if policies().above(HOME).await?.last().is_some_and(|it| it.own.expiry.is_some()) {
-        return Ok(());
-    }
-    let never = Policy { regions: None, expiry: Some(Expiry::Never) };
-    policies().change(HOME, PolicyChange::Set(never)).await.map(drop)
-}
-
 /// Makes those that are missing. A user may have been first to make them, so root takes them over, and removes a file in their place.
 /// If all is
 /// in order this only reads, so a gateway can start in a region that is cut off.
 pub async fn prepare(client: &Client) -> Result<()> {
+    let client = &without_links(client);
     for (path, mode) in MODES {
         let stat = match client.stat(format!("{path}/")).await {
             Ok(stat) => stat,

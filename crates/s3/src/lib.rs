@@ -47,7 +47,6 @@ mod transfer;
 mod uploads;
 mod vocabulary;
 
-pub use home::spare_from_expiry;
 pub use keys::{Key, Keys};
 pub use panics::{contained, is_in_request};
 pub use server::{Gateway, Settings};

@@ -284,8 +284,9 @@ impl<'a> Past<'a> {
         file: &File,
     ) -> impl Iterator<Item = (Time, Place)> {
         let moved_from = self.left.get(&(file.inode(), since)).cloned();
-        let kept = self.earlier.get(&file.id).and_then(|it| it.range(..=since).next_back());
-        let kept = kept.map(|(until, place)| (*until, place.clone()));
+        let kept = self.earlier.get(&file.id).into_iter().flat_map(move |it| it.range(..=since));
+        // Under a policy, a version that wanted two regions waits for the newest of its replacements.
+        let kept = Vec::from_iter(kept.map(|(until, place)| (*until, place.clone())));
         moved_from.into_iter().chain([place]).map(move |it| (since, it)).chain(kept)
     }
 }

@@ -47,7 +47,7 @@ impl Client {
         at: (DirId, &[u8]),
         survey: Survey,
     ) -> Result<(Timed<DirId>, Differences)> {
-        let target = self.target_at(at).await?;
+        let target = self.target_at(at, &survey).await?;
         if !target.is_unfinished {
             return Err(Error::FsError(FsError::Exists, self.seen()));
         }
@@ -136,7 +136,7 @@ impl Client {
         Box::pin(async move {
             let fill = async {
                 let turn = restoring.turns.acquire().await;
-                let target = self.target_at((dir, &name)).await?;
+                let target = self.target_at((dir, &name), &child).await?;
                 drop(turn);
                 self.fill(target, child, restoring).await
             };
@@ -153,8 +153,8 @@ impl Client {
     }
 
     /// Makes the directory, or finds the one that is there.
-    async fn target_at(&self, at: (DirId, &[u8])) -> Result<Target> {
-        let made = self.make_dir(at, UNFINISHED_MODE).await;
+    async fn target_at(&self, at: (DirId, &[u8]), survey: &Survey) -> Result<Target> {
+        let made = self.make_dir_for(at, UNFINISHED_MODE, Some((survey.dir, survey.access))).await;
         if made.is_no(FsError::Exists)
             && let Stat { id: Id::Directory(dir), access, .. } = self.lstat(at).await?
         {

@@ -1,7 +1,9 @@
 //! Making again the directories above what is restored.
 
+use tidewater_protocol::format::Level;
 use tidewater_protocol::permissions::{may_stand_for, widens};
 use tidewater_protocol::quota::Amount;
+use tidewater_protocol::successors::Original;
 use tidewater_protocol::{Access, DirId, FsError, Time, Timed, XattrChange, Xattrs};
 
 use crate::error::IsNo;
@@ -95,12 +97,15 @@ impl Client {
         at: (DirId, &[u8]),
         original: Option<Timed<DirId>>,
     ) -> Result<()> {
-        let made = match self.make_dir(at, 0o700).await {
+        let old = match original {
+            Some(Timed { time, value: dir }) => Some((dir, self.at(time).stat(dir).await?.access)),
+            None => None,
+        };
+        let made = match self.make_dir_for(at, 0o700, old).await {
             Err(error) if error.is(FsError::Exists) => return Ok(()),
             made => made?.value,
         };
-        let Some(Timed { time, value: dir }) = original else { return Ok(()) };
-        let old = self.at(time).stat(dir).await?.access;
+        let Some((Timed { time, .. }, (dir, old))) = original.zip(old) else { return Ok(()) };
         let xattrs = match self.at(time).xattrs(dir).await {
             Err(error) if error.is(FsError::AccessDenied) => Xattrs::default(),
             xattrs => xattrs?.value,
@@ -111,6 +116,23 @@ impl Client {
             implied::mark_anew(self, made).await?;
         }
         Ok(())
+    }
+
+    /// Makes a directory, which gets the policy of its `original` if this user is that one's owner, or root.
+    pub(super) async fn make_dir_for(
+        &self,
+        at: (DirId, &[u8]),
+        mode: u16,
+        original: Option<(DirId, Access)>,
+    ) -> Result<Timed<DirId>> {
+        // Below that format level no policy is kept, and a server may refuse the request.
+        match original.filter(|_| self.map().level >= Level(3)) {
+            Some((dir, old)) => {
+                let (options, _) = self.copying(Original::Directory(dir), old).await?;
+                self.with(options).make_dir(at, mode).await
+            }
+            None => self.make_dir(at, mode).await,
+        }
     }
 
     /// The permissions of the directory that `path` leads into.

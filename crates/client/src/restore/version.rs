@@ -188,7 +188,11 @@ impl Client {
     }
 
     /// The options for a write of a copy of `original`, and the copy's permissions. Only its owner's copy is its successor.
-    async fn copying(&self, original: Original, old: Access) -> Result<(WriteOptions, Access)> {
+    pub(super) async fn copying(
+        &self,
+        original: Original,
+        old: Access,
+    ) -> Result<(WriteOptions, Access)> {
         let access = self.restored_access(original.clone(), old).await?;
         let copy_of = access.is_owned_by(self.user()).then(|| Box::new(original));
         Ok((WriteOptions { copy_of, ..WriteOptions::default() }, access))

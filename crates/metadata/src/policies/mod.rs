@@ -1,22 +1,30 @@
 //! Directory policies. `namespace::shard::policies` says what each shard stores, and `namespace::rules::policies` what a write adds.
 //!
 //! Each shard's leader does the `spreading` of labels, the `widening` of files that want more regions, and their `expiry`.
-//! Any node answers the `queries`. See docs/design/policies.md.
+//! Any node answers the `queries`. Before a `release` of a replaced version, its labels are checked too.
+//! After writes were lost, `mending` makes the labels true again. See docs/design/policies.md.
 
+mod entries;
 mod expiry;
+mod mending;
 mod queries;
+mod release;
 mod spreading;
 mod widening;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use expiry::is_outage;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+pub use mending::mend_after_loss;
+pub use release::demand_second_copies;
 use tidewater_namespace::shard::policies::PolicyStep;
 use tidewater_namespace::shard::{Command, Output};
 use tidewater_net::{Router, Task};
 use tidewater_protocol::codec::Since;
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{HashSet, RpcError, ShardId};
 use tokio::time::{Instant, sleep_until};
 pub use widening::widen_after_loss;
@@ -33,6 +41,7 @@ pub fn start(node: &Arc<Node>, router: &mut Router) -> Vec<Task> {
     if !node.is_primary() {
         return Vec::new();
     }
+    mending::routes(node, router);
     spreading::routes(node, router);
     widening::routes(node, router);
     vec![node.env.spawn_owned(work(node.clone()))]
@@ -79,7 +88,7 @@ fn duties(node: &Node, expirer: &expiry::Expirer, shard: ShardId) -> Vec<(ShardI
     });
     let (work, shortest) = found.unwrap_or_default();
     let due = [
-        work.unspread.map(|_| Duty::Spread),
+        work.unspread.filter(|_| !planted::is(Bug::StopSpreading)).map(|_| Duty::Spread),
         work.unwidened.map(|_| Duty::Widen),
         shortest.filter(|&it| expirer.is_due(shard, it)).map(|_| Duty::Expire),
     ];

@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tidewater_namespace::shard::policies::{Gain, Gainer, PolicyLabel};
 use tidewater_net::{Context, Router};
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::losses::ListLosses;
 use tidewater_protocol::policy::{
-    Copies, DirPolicy, FindCopies, FindForeign, GetPolicies, ListPolicies, Policy,
+    Copies, DirPolicy, FindCopies, FindForeign, GetPolicies, InForce, ListPolicies, Policy,
+    WidenDirectory,
 };
-use tidewater_protocol::{
-    DirId, FileId, FsError, GroupId, MAX_DEPTH, Name, RpcError, ShardId, Time, call,
-};
+use tidewater_protocol::{DirId, FileId, FsError, GroupId, Name, RpcError, ShardId, Time, call};
 
 use crate::ancestry::checked_user;
 use crate::node::{Node, authorize};
@@ -27,7 +28,12 @@ struct GetOwnPolicies(ShardId, Time);
 call!(GetOwnPolicies => Vec<(DirId, Policy)>);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, get).on(node, list).on(node, find_copies).on(node, find_foreign);
+    router
+        .on(node, get)
+        .on(node, list)
+        .on(node, find_copies)
+        .on(node, find_foreign)
+        .on(node, widen_directory);
     router.on(node, async |node: Arc<Node>, _, GetOwnPolicies(shard, seen)| {
         node.until_final_at(shard, seen).await?;
         node.rehearse_and_read(shard, |it, state, _| it.policies().own(state)).await
@@ -59,8 +65,9 @@ pub async fn chain(
     mut dir: DirId,
     seen: Time,
 ) -> Result<Result<Vec<DirPolicy>, FsError>, RpcError> {
-    let (map, mut dirs) = (node.map(), Vec::new());
-    while dirs.len() <= MAX_DEPTH {
+    // A tree can be any number of levels deep. Moves during the climb, or lost writes, can make it look like a loop.
+    let (map, mut dirs, mut passed) = (node.map(), Vec::new(), BTreeSet::new());
+    while passed.insert(dir) {
         let replicas = map.replicas(node.shards.of(dir).into(), node.region);
         let reply = node.call_any(replicas, &GetPolicies { dir, seen, is_alone: true }).await?;
         let Ok(&[found]) = reply.as_deref() else { return Ok(Err(FsError::NotFound)) };
@@ -71,7 +78,29 @@ pub async fn chain(
         }
         dir = found.parent;
     }
-    Ok(Err(FsError::NameTooLong))
+    Ok(Err(FsError::StalePath))
+}
+
+async fn widen_directory(
+    node: Arc<Node>,
+    context: Context,
+    WidenDirectory { dir, seen }: WidenDirectory,
+) -> Result<(), RpcError> {
+    let Ok(dirs) = get(node.clone(), context, GetPolicies { dir, seen, is_alone: false }).await?
+    else {
+        return Ok(());
+    };
+    let (shard, regions) = (node.shards.of(dir), InForce::at_end_of(&dirs).policy.wanted());
+    let label = node.read_or_fetch(shard, |it, state, _| it.policies().label(state, dir)).await?;
+    match Since::new(node.map().level, (Gain { regions, from: seen }, Gainer::Files)) {
+        // A label that has arrived has brought a sweep with it.
+        Ok(gain) if !label.wanted().covers(regions) => {
+            let label =
+                PolicyLabel { dir, parent: dir, label, time: seen, cause: seen, gain: Some(gain) };
+            super::spreading::send(&node, vec![label]).await
+        }
+        _ => Ok(()),
+    }
 }
 
 async fn list(
@@ -109,7 +138,10 @@ async fn find_copies(
     }
     let (mut copies, mut volumes) = (Copies::of_nothing(node.map().region_ids()), BTreeSet::new());
     records.push(file);
-    for &id in &records {
+    for id in records.iter().copied().chain(tail.map(|it| it.0.id)) {
+        if node.read_or_fetch(home, |it, state, _| it.files().may_have_lost(state, id)).await? {
+            copies.held.clear();
+        }
         let found = node.read_or_fetch(home, |it, state, _| {
             Ok(it.files().copies(state, id)?.zip(it.files().layout(state, id)?))
         });

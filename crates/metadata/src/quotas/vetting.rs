@@ -89,6 +89,8 @@ pub async fn vet(
             owns: None,
             waits_for,
             demand: it.demand,
+            replaced: it.version.until,
+            single: None,
         })
     });
     let waiting = waiting.collect();

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_net::Context;
 use tidewater_protocol::codec::Added;
 use tidewater_protocol::permissions::within;
+use tidewater_protocol::policy::Policy;
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::{StatDir, When};
-use tidewater_protocol::successors::{DirSuccessor, FileSuccessor, Regrouped};
+use tidewater_protocol::successors::{DirSettings, DirSuccessor, FileSuccessor, Regrouped};
 use tidewater_protocol::{Access, DirId, RpcError, Time, Timed, call};
 
 use super::as_root;
@@ -35,6 +36,8 @@ pub struct RemovedDir {
     successors: Vec<DirSuccessor>,
     #[serde(default, with = "Added::<5611>")]
     quota: Option<Amount>,
+    #[serde(default, with = "Added::<933>")]
+    policy: Option<Policy>,
 }
 
 /// All that a directory belongs to. There are none once its removal has been pruned.
@@ -58,7 +61,7 @@ pub enum DirState {
     Listed,
     Removed {
         parent: DirId,
-        quota: Option<Amount>,
+        settings: DirSettings,
     },
     /// It has an [indirect](tidewater_protocol::successors::Descent::is_indirect) successor, so only the way to it counts.
     Superseded {
@@ -91,8 +94,8 @@ pub async fn get_removed_dir(
         if now < time || it.may_yet_change(dir, time) {
             return Ok(None);
         }
-        let (successors, quota) =
-            (it.successors_of_dir(state, dir, time)?, it.last_quota(state, dir)?);
+        let (successors, DirSettings { quota, policy }) =
+            (it.successors_of_dir(state, dir, time)?, it.last_settings(state, dir)?);
         let (last, successor) = (it.last_position(state, dir)?, successors.last().map(|it| it.dir));
         Ok(Some(last.map(|(parent, access)| RemovedDir {
             parent,
@@ -100,6 +103,7 @@ pub async fn get_removed_dir(
             successor,
             successors,
             quota,
+            policy,
         })))
     })
     .await
@@ -118,15 +122,16 @@ impl Node {
             let Timed { time, value: listed } = self.access_of_dir(dir, when).await?;
             if let Some(access) = listed {
                 end(access, DirState::Listed);
-            } else if let Some(RemovedDir { parent, access, successors, quota, .. }) =
+            } else if let Some(RemovedDir { parent, access, successors, quota, policy, .. }) =
                 self.ask_shard_of(dir, &GetRemovedDir { dir, time }).await?
             {
                 ends.last.get_or_insert(access);
+                let settings = DirSettings { quota, policy };
                 if followed.len() > FileSuccessor::MAX_FOLLOWED {
-                    end(Access { mode: 0o700, ..access }, DirState::Removed { parent, quota });
+                    end(Access { mode: 0o700, ..access }, DirState::Removed { parent, settings });
                     break;
                 } else if successors.is_empty() {
-                    end(access, DirState::Removed { parent, quota });
+                    end(access, DirState::Removed { parent, settings });
                 } else if successors.iter().all(|it| it.descent.is_indirect) {
                     end(access, DirState::Superseded { parent });
                 }

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use tidewater_net::Context;
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::read::When;
-use tidewater_protocol::successors::{GetPresentAccess, Original, Restoring, Succession};
+use tidewater_protocol::successors::{
+    DirSettings, GetPresentAccess, Original, Restoring, Succession,
+};
 use tidewater_protocol::write::{Advice, Condition, Mutation, Op, Removed};
 use tidewater_protocol::{Access, DirId, RpcError, Time};
 
@@ -55,7 +58,7 @@ impl Node {
                 Box::pin(self.restoring_file(from.clone(), request, advice.seen)).await?
             }
             (_, Some(&Original::Directory(dir))) => {
-                Box::pin(self.restoring_dir(dir, advice.seen)).await?
+                Box::pin(self.restoring_dir(dir, &request.op, advice.seen)).await?
             }
             (_, None) => return Ok(()),
         };
@@ -117,17 +120,27 @@ impl Node {
         Ok(Restoring::CopyOf(Original::File(original), Some(succession)))
     }
 
-    async fn restoring_dir(&self, dir: DirId, seen: Time) -> Result<Restoring, RpcError> {
+    /// The policy comes back as the directory is made, so no file is restored under another. The quota comes with its permissions, last.
+    async fn restoring_dir(&self, dir: DirId, op: &Op, seen: Time) -> Result<Restoring, RpcError> {
         let ends = self.dir_ends(dir, When::Latest { seen }).await?;
         let succession = ends.present_access().map(|access| {
-            let mut all = Succession { access, ended: Vec::new(), listed: Vec::new(), quota: None };
+            let (mut ended, mut all) = (Vec::new(), DirSettings::default());
             for end in ends.all.iter().filter(|it| it.access.uid == access.uid) {
-                if let DirState::Removed { quota, .. } = end.state {
-                    all.quota = all.quota.or(quota);
-                    all.ended.extend((end.dir != dir).then_some(Original::Directory(end.dir)));
+                if let DirState::Removed { settings, .. } = end.state {
+                    all = all.or(settings);
+                    ended.extend((end.dir != dir).then_some(Original::Directory(end.dir)));
                 }
             }
-            all
+            let (DirSettings { quota, policy }, is_new) = (all, matches!(op, Op::MakeDir { .. }));
+            let policy =
+                policy.filter(|_| is_new).and_then(|it| Since::new(self.map().level, it).ok());
+            Succession {
+                access,
+                ended,
+                listed: Vec::new(),
+                quota: quota.filter(|_| !is_new),
+                policy,
+            }
         });
         Ok(Restoring::CopyOf(Original::Directory(dir), succession))
     }
@@ -135,7 +148,8 @@ impl Node {
 
 /// What a restore of `original` succeeds besides. Another owner's file is left out, since a successor would pass for its `chown`.
 fn succession(ends: &FileEnds, original: &Removed, access: Access) -> Succession {
-    let mut all = Succession { access, ended: Vec::new(), listed: Vec::new(), quota: None };
+    let mut all =
+        Succession { access, ended: Vec::new(), listed: Vec::new(), quota: None, policy: None };
     for end in ends.in_force().filter(|it| it.file.access.uid == access.uid) {
         all.ended.extend(end.last.clone().filter(|it| it != original).map(Original::File));
         all.listed.extend(end.file.name.is_some().then_some(end.file.inode));

@@ -57,7 +57,7 @@ pub fn is_locked(
         }
         Effect::HandOnDir(dir, ..) => holds(Lock::NewDirectory(*dir)),
         Effect::Policy(dir, effect) => match **effect {
-            PolicyEffect::Change(_) => holds(Lock::Directory(*dir)),
+            PolicyEffect::Change(_) => *dir == txn.new_dir || holds(Lock::Directory(*dir)),
             PolicyEffect::Inherit(_) => *dir == txn.new_dir || holds(Lock::PathsThrough(*dir)),
             // It goes with the entry that another effect writes.
             PolicyEffect::Widen(_) => true,

@@ -81,7 +81,7 @@ impl Coordinator {
                 if is_doubted && ruling.as_ref().is_ok_and(|it| !is_locked(&it.effects, &on_dirs)) {
                     questions.get_or_insert_default();
                 }
-                let for_links = links::locks(&txn.request.op, &vote.facts);
+                let for_links = links::locks(&txn.request.op, &vote.facts, level::of(state)?);
                 if ruling.is_ok() && !for_links.iter().all(|it| txn.for_links.contains(it)) {
                     txn.for_links = for_links;
                     questions.get_or_insert_default();

@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_protocol::format::Level;
 use tidewater_protocol::link::{LinkId, LinkSource, MAX_LINKS};
 use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::policy::RegionSet;
 use tidewater_protocol::successors::{Descent, FileSuccessor};
 use tidewater_protocol::txn::{Effect, Fact, Lock};
 use tidewater_protocol::write::{NewFile, Onto, Op, Removed};
@@ -30,6 +31,9 @@ use super::{OpContext, OpPlan, Plan, put};
 /// The most bytes of extended attributes, or of a symbolic link's target, in all the names of a file. One log entry must
 /// have room for them all.
 const MAX_REPEATED_BYTES: usize = 512 << 10;
+
+/// From this format level on, a name that leaves its set hands its regions to one that stays. So the last has them all.
+const HANDS_ON_REGIONS: Level = Level(3);
 
 impl OpContext<'_> {
     /// Saves `new` as another name of `source`. [`complete`] marks the two.
@@ -56,6 +60,8 @@ impl OpContext<'_> {
             inherited: Some(old.inode()),
             link: old.link,
             is_overwrite: new.continues_overwrite,
+            awaited_by: old.awaited_by.map(|it| it.map(|_| Time::ZERO)),
+            regions: file.regions.or(old.regions.filter(|_| self.level >= HANDS_ON_REGIONS)),
             ..with_attributes_of(old, file)
         };
         effects.push(put(at, Entry::File(file)));
@@ -94,11 +100,11 @@ impl OpContext<'_> {
 }
 
 /// The locks that `op` needs besides its own, as far as the `facts` show.
-pub fn locks(op: &Op, facts: &[Fact]) -> Vec<Lock> {
+pub fn locks(op: &Op, facts: &[Fact], level: Level) -> Vec<Lock> {
     let mut locks = Vec::from_iter(ask_for_long_join(op, facts));
     for id in met_by(op, facts) {
         locks.push(Lock::Links(id));
-        let others = others_to_change(op, facts, id).into_iter();
+        let others = others_to_change(op, facts, id, level).into_iter();
         locks.extend(others.map(|(dir, name)| Lock::Name(dir, name.clone())));
     }
     locks
@@ -139,7 +145,7 @@ fn update(
     effects: &mut Vec<Effect>,
 ) -> Result<(), FsError> {
     let found: BTreeMap<_, _> = files(facts).map(|(dir, name, file)| ((dir, name), file)).collect();
-    let others = others_to_change(op, facts, id);
+    let others = others_to_change(op, facts, id, level);
     let locked: BTreeSet<_> = op.places().map(|at| (at.dir.id, &at.name)).chain(others).collect();
     // Those of the locked names that are in the set afterwards.
     let mut members = BTreeMap::new();
@@ -171,6 +177,18 @@ fn update(
         hand_on(level, Removed { dir: *dir, name: name.clone(), until: now }, successor)
     });
     effects.extend(to_survivor);
+    let leaving = found.iter().filter(|(at, it)| it.link == Some(id) && !members.contains_key(*at));
+    let handed = leaving.fold(RegionSet::NONE, |all, (_, it)| all | it.wanted_regions());
+    if let Some((&(dir, name), heir)) = members.iter_mut().next()
+        && level >= HANDS_ON_REGIONS
+        && !heir.wanted_regions().covers(handed)
+    {
+        heir.regions = heir.regions.map(|it| it.map(|had| had | handed));
+        match written(effects, dir, name).flatten() {
+            Some(written) => written.regions = heir.regions,
+            None => effects.push(Effect::Amend(dir, name.clone(), Entry::File(heir.clone()))),
+        }
+    }
     if all.len() == 1 {
         all.clear();
         for ((dir, name), file) in members {
@@ -206,10 +224,15 @@ fn met_by(op: &Op, facts: &[Fact]) -> BTreeSet<LinkId> {
 }
 
 /// The names of `id` that `op` does not give, and whose entries it may change: all if it changes attributes, and otherwise
-/// one that it may leave alone in the set.
-fn others_to_change<'a>(op: &Op, facts: &'a [Fact], id: LinkId) -> Vec<(DirId, &'a Name)> {
+/// one that it may leave alone in the set, or hand regions to.
+fn others_to_change<'a>(
+    op: &Op,
+    facts: &'a [Fact],
+    id: LinkId,
+    level: Level,
+) -> Vec<(DirId, &'a Name)> {
     let all = names(facts, id).iter().map(|(dir, name)| (*dir, name));
-    let others: Vec<_> =
+    let mut others: Vec<_> =
         all.filter(|&(dir, name)| !op.places().any(|at| is_at(at, dir, name))).collect();
     let kept = match op {
         Op::Move { from, .. } => Some(from),
@@ -219,11 +242,12 @@ fn others_to_change<'a>(op: &Op, facts: &'a [Fact], id: LinkId) -> Vec<(DirId, &
     let keeps_one = files(facts).any(|(dir, name, file)| {
         file.link == Some(id) && kept.is_some_and(|at| is_at(at, dir, name))
     });
-    if changed_place(op).is_some() || (others.len() == 1 && !keeps_one) {
-        others
-    } else {
-        Vec::new()
+    let has_regions = level >= HANDS_ON_REGIONS
+        && files(facts).any(|it| it.2.link == Some(id) && it.2.regions.is_some());
+    if changed_place(op).is_none() {
+        others.truncate(usize::from(!keeps_one && (others.len() == 1 || has_regions)));
     }
+    others
 }
 
 /// Where `op` changes attributes, if it does.

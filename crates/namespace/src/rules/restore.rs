@@ -3,6 +3,7 @@
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
 use tidewater_protocol::permissions::{restored_by, within};
+use tidewater_protocol::policy::{PolicyChange, PolicyEffect};
 use tidewater_protocol::quota::QuotaChange;
 use tidewater_protocol::successors::{
     Descent, FileSuccessor, Original, Regrouped, Restoring, Succession,
@@ -134,6 +135,14 @@ impl OpContext<'_> {
             let change = QuotaChange::Set { bytes: Some(limits.bytes), files: Some(limits.files) };
             more.push(Effect::SetQuota(dir.id, change));
         }
+        if let (Op::MakeDir { .. }, Some(dir), Some(policy)) =
+            (self.op, self.new_dir, succession.and_then(|it| it.policy))
+        {
+            more.push(Effect::Policy(
+                dir,
+                Since::in_base(PolicyEffect::Change(PolicyChange::Set(*policy))),
+            ));
+        }
         more
     }
 
@@ -182,6 +191,7 @@ pub(super) fn validate(request: &Mutate) -> Result<(), FsError> {
             matches!(onto, Onto::Nothing | Onto::Replace) && file.link_of.is_none()
         }
         (Some(Original::Directory(old)), Op::ChangeDir { dir, .. }) => *old != dir.id,
+        (Some(Original::Directory(_)), Op::MakeDir { .. }) => true,
         _ => false,
     };
     fits.then_some(()).ok_or(FsError::Invalid)

@@ -254,6 +254,8 @@ impl OpContext<'_> {
             cut_short: None,
             saved_early: self.saved_early(new),
             regions: self.first_regions(at),
+            awaited_by: None,
+            unchanged_since: None,
             is_overwrite: false,
             access_changes: AccessChanges::default(),
             xattrs: Xattrs::default(),

@@ -202,11 +202,16 @@ fn swap(
     time: Time,
     offset: DateOffset,
     key: (DirId, Name),
-    entry: Option<Entry>,
+    mut entry: Option<Entry>,
     ending: Ending,
     shared_bytes: u64,
 ) -> Result<Option<Entry>, KvError> {
-    let (dir, old) = (key.0, ENTRIES.get_alone(state, &key)?);
+    let (dir, mut old) = (key.0, ENTRIES.get_alone(state, &key)?);
+    if let (Some(Found { entry: Entry::File(old), .. }), Some(Entry::File(new)), Ending::Removed) =
+        (&mut old, &mut entry, &ending)
+    {
+        super::held::hand_on_wait(state, time, &key, old, new)?;
+    }
     let counted = old.as_ref().map(|old| Item::of_entry(&old.entry));
     let new = entry.as_ref().map(Item::of_entry);
     let listed = usage::change(state, (Counted::Entries, &key), counted, new)?;
@@ -228,6 +233,9 @@ fn swap(
         _ => false,
     };
     let ctime = old.as_ref().filter(ends_stream).map_or(offset.date_of(time), |it| it.ctime);
+    if let Some(Entry::File(new)) = &mut entry {
+        super::policies::keep_age(state, old.as_ref(), new)?;
+    }
     match entry.map(|entry| Found { since: time, ctime, entry }) {
         Some(new) if old.is_none() => ENTRIES.insert(state, &key, &new),
         Some(new) => ENTRIES.put(state, &key, &new),
@@ -242,6 +250,7 @@ fn swap(
         shared_bytes,
         successors: None,
         replacement_regions,
+        handed_on: None,
     };
     let ended = history::add_entry(state, dir, time, key.1, &past)?;
     usage::count(state, dir, &[listed, ended])?;

@@ -9,7 +9,8 @@
 //!
 //! The replacement is known by its id, and its home knows what has been appended to it, so it may be
 //! moved. If it is replaced in its turn, it is held in its turn, and so a chain of versions waits for
-//! the newest.
+//! the newest. Under a policy the versions in the middle of a chain may go for one copy, so one that needs two
+//! is [handed on](hand_on_wait) to each later replacement.
 //!
 //! A held version is found by the path that it had. So a removed directory is kept while it has held
 //! versions, and its name in its parent is held until then. See journal/held-versions.md.
@@ -17,10 +18,11 @@
 use std::collections::BTreeSet;
 
 use tidewater_kv::{KvError, State};
-use tidewater_protocol::policy::Demand;
+use tidewater_protocol::codec::Since;
+use tidewater_protocol::policy::{Demand, RegionSet};
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{DirId, Entry, FileId, Name, Time};
+use tidewater_protocol::{DirId, Entry, File, FileId, Name, Time};
 
 use super::Shard;
 use super::history::{self, Ending, Past};
@@ -49,12 +51,25 @@ pub struct HeldVersion {
     /// When its retention ended. It does not wait for what is appended later, or a log that never
     /// stops would hold it for good.
     pub since: Time,
+    /// When the replacement that it waits for had been saved.
+    pub replaced: Time,
     /// The file that its release purges, unless it has been restored.
     pub owns: Option<FileId>,
     /// There is nothing to wait for once it has been restored.
     pub waits_for: Option<Awaited>,
     /// Where a replacement must be.
     pub demand: Demand,
+    /// Set if the entries let one copy do.
+    pub single: Option<SingleCopy>,
+}
+
+/// What must be checked before one copy of its replacement releases a version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SingleCopy {
+    /// The regions in the replacement's entry. The directory may want others.
+    pub replacement: RegionSet,
+    /// The version's own record, which may want more regions than its entry.
+    pub record: Option<FileId>,
 }
 
 impl HeldVersion {
@@ -66,6 +81,42 @@ pub fn add(state: &mut dyn State, now: Time, version: &Removed) -> Result<(), Kv
     HELD.insert(state, &key(version), &now);
     let count = HELD_IN.get(state, &version.dir)?.unwrap_or_default();
     HELD_IN.put(state, &version.dir, &(count + 1));
+    Ok(())
+}
+
+/// Comes as `new` replaces `old` under that name.
+///
+/// A scratch file is renamed over a file that is in two regions, and is then rewritten. Its first version may go for one
+/// copy of the second, which would pass for a purge and release the file that was in two. So that file waits for the
+/// second version from then on. If the scratch file has moved meanwhile, its first version waits for two copies instead.
+pub fn hand_on_wait(
+    state: &mut dyn State,
+    now: Time,
+    (dir, name): &(DirId, Name),
+    old: &mut File,
+    new: &mut File,
+) -> Result<(), KvError> {
+    let is_single = |file: &File| file.wanted_regions().count() < 2;
+    if !is_single(new) || (is_single(old) && old.awaited_by.is_none()) {
+        return Ok(());
+    }
+    let Ok(mut waiter) = Since::new(crate::level::of(state)?, now) else { return Ok(()) };
+    if let Some(until) = old.awaited_by.filter(|_| is_single(old)) {
+        let version = Removed { dir: *dir, name: name.clone(), until: *until };
+        if let Some(past) =
+            history::get(state, &version)?.filter(|it| it.replaced_by == Some(old.id))
+        {
+            history::update(
+                state,
+                &version,
+                &Past { replaced_by: Some(new.id), handed_on: Some(waiter), ..past },
+            );
+            (waiter, old.awaited_by) = (until, None);
+        }
+    }
+    // A file that comes from elsewhere may have a waiter there too. No version ended at time zero, so neither is ever handed on.
+    let has_another = new.awaited_by.is_some() && new.inode() != old.inode();
+    new.awaited_by = Some(if has_another { waiter.map(|_| Time::ZERO) } else { waiter });
     Ok(())
 }
 
@@ -100,19 +151,29 @@ impl Shard {
         from: Option<&Removed>,
     ) -> Result<Vec<HeldVersion>, KvError> {
         let describe = |row: Result<_, KvError>| {
-            let ((reversed, dir, name), since): ((u64, _, _), _) = row?;
+            let ((reversed, dir, name), since): ((u64, _, _), Time) = row?;
             let version = Removed { dir, name, until: Time(!reversed) };
             let past = load(state, &version)?;
             let owns = match &past.found.entry {
                 Entry::File(file) if past.ending == Ending::Removed => Some(file.id),
                 _ => None,
             };
+            let demand = past.demand(self.files.unretired().collect());
+            let single = match (&past.found.entry, past.replacement_regions) {
+                (Entry::File(file), Some(regions)) if demand == Demand::TwoIfWanted => {
+                    Some(SingleCopy { replacement: *regions, record: file.whole_record() })
+                }
+                _ => None,
+            };
+            let replaced = past.handed_on.map_or(version.until, Since::into_inner);
             Ok(HeldVersion {
                 version,
-                since,
+                since: since.max(replaced),
+                replaced,
                 owns,
                 waits_for: past.awaits(),
-                demand: past.demand(self.files.unretired().collect()),
+                demand,
+                single,
             })
         };
         HELD.scan(state, &(), &from.map(key)).take(HeldVersion::BATCH).map(describe).collect()

@@ -15,7 +15,7 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::policy::{Demand, RegionSet};
+use tidewater_protocol::policy::{Demand, Policy, RegionSet};
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::{Emptied, Found, Listed};
 use tidewater_protocol::successors::FileSuccessor;
@@ -78,6 +78,9 @@ pub struct Past {
     /// The regions that its replacement wanted then, if that was made under a policy.
     #[serde(default, with = "tidewater_protocol::codec::Added::<4586>")]
     pub replacement_regions: Option<Since<2, RegionSet>>,
+    /// When `replaced_by` last [became a later file](held::hand_on_wait), if it has.
+    #[serde(default, with = "tidewater_protocol::codec::Added::<935>")]
+    pub handed_on: Option<Since<3, Time>>,
 }
 
 impl Past {
@@ -85,7 +88,7 @@ impl Past {
     pub fn demand(&self, unretired: RegionSet) -> Demand {
         let is_single = |regions: RegionSet| (regions & unretired).count() < 2;
         let was_single = planted::is(Bug::ReleaseForOneCopy)
-            || matches!(&self.found.entry, Entry::File(it) if is_single(it.wanted_regions()));
+            || matches!(&self.found.entry, Entry::File(it) if is_single(it.wanted_regions()) && it.awaited_by.is_none());
         match self.replacement_regions {
             Some(regions) if was_single && is_single(*regions) => Demand::TwoIfWanted,
             _ => Demand::Two,
@@ -164,6 +167,27 @@ pub fn ends_in(
     (0..LIFETIMES.len() as u8).map(of_class).collect()
 }
 
+/// Some of the versions in `dir` that have ended after `time`, and the time to go on after if there may be more.
+///
+/// Of very many that ended at one instant, which only the names of one linked file can, some may be left out.
+pub fn ended_in(
+    state: &dyn State,
+    dir: DirId,
+    time: Time,
+) -> Result<(Vec<Found>, Option<Time>), KvError> {
+    /// For each class. A guess.
+    const ROWS: usize = 128;
+    let classes = ends_in(state, dir, time, ROWS)?;
+    let next = classes.iter().filter_map(|it| Some(it.get(ROWS - 1)?.0)).min();
+    let mut ended = Vec::new();
+    for (until, name) in
+        classes.into_iter().flatten().filter(|it| next.is_none_or(|next| it.0 <= next))
+    {
+        ended.extend(get(state, &Removed { dir, name, until })?.map(|past| past.found));
+    }
+    Ok((ended, next))
+}
+
 /// Has pruning come to a name that was added at `time`. Its absence is a version that has no row.
 pub fn end_absence(state: &mut dyn State, dir: DirId, time: Time, name: Name) {
     ENDED.put(state, &(time, dir, Some(name)), &());
@@ -231,6 +255,15 @@ pub fn note_quota(state: &mut dyn State, dir: DirId, limits: Amount) -> Result<(
     if let Ok(limits) = Since::new(crate::level::of(state)?, limits) {
         let old = emptied(state, dir)?;
         EMPTIED.put(state, &dir, &Emptied { quota: Some(limits), ..old });
+    }
+    Ok(())
+}
+
+/// Keeps the own `policy` of a directory that has been removed, at a format level that can.
+pub fn note_policy(state: &mut dyn State, dir: DirId, policy: Policy) -> Result<(), KvError> {
+    if let Ok(policy) = Since::new(crate::level::of(state)?, policy) {
+        let old = emptied(state, dir)?;
+        EMPTIED.put(state, &dir, &Emptied { policy: Some(policy), ..old });
     }
     Ok(())
 }

@@ -65,7 +65,7 @@ use crate::table::{Cell, Table};
 use crate::{Inspection, locks};
 use breaks::PathInvalidations;
 pub use files::{Files, Narrow, TailCursor};
-pub use held::{Awaited, HeldVersion};
+pub use held::{Awaited, HeldVersion, SingleCopy};
 use intents::Intents;
 use leases::Leases;
 pub use position::Position;

@@ -3,9 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::{Added, Since};
-use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::Found;
-use tidewater_protocol::successors::{Descent, DirSuccessor, FileSuccessor};
+use tidewater_protocol::successors::{Descent, DirSettings, DirSuccessor, FileSuccessor};
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{DirId, Entry, Name, Time};
 
@@ -111,9 +110,9 @@ impl Shard {
         Ok(of_dir(state, dir)?.into_iter().filter(|it| it.time <= time).collect())
     }
 
-    /// The limits that `dir` had when it was removed, which its successor gets.
-    pub fn last_quota(&self, state: &dyn State, dir: DirId) -> Result<Option<Amount>, KvError> {
-        Ok(history::emptied(state, dir)?.quota.map(Since::into_inner))
+    /// The settings that `dir` had when it was removed, which its successor gets.
+    pub fn last_settings(&self, state: &dyn State, dir: DirId) -> Result<DirSettings, KvError> {
+        Ok(history::emptied(state, dir)?.settings())
     }
 }
 

@@ -123,7 +123,7 @@ impl Shard {
         let Ok(plan) = plan else { return Ok(plan) };
         let mut taken = Vec::new();
         loop {
-            let mut more = rules::links::locks(op, &facts);
+            let mut more = rules::links::locks(op, &facts, level);
             more.retain(|lock| !taken.contains(lock));
             if more.is_empty() {
                 return Ok(rules::links::complete(op, &facts, self.shards, (now, level), plan));

@@ -11,10 +11,13 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_check::{Reached, survey, walk};
 use tidewater_client::{
-    Client, Error, Found, FsError, Kind, Listed, Name, Quotas, Snapshot, Snapshots, Timed,
+    Client, Error, Found, FsError, Id, Kind, Listed, Name, Policies, Quotas, Snapshot, Snapshots,
+    Timed,
 };
 use tidewater_protocol::inspect::Row;
+use tidewater_protocol::policy::Policy;
 use tidewater_protocol::quota::{Amount, Quota};
+use tidewater_protocol::successors::DirSettings;
 use tidewater_protocol::{DirId, Entry, HashSet, Time};
 
 use crate::output;
@@ -44,6 +47,8 @@ pub enum ChangeKind {
     Parent,
     /// A directory has these limits, or none, and has others among the survivors.
     Quota(Option<Amount>),
+    /// The same for its own policy.
+    Policy(Option<Policy>),
     /// A directory's own attributes were set.
     Attributes,
     /// A version was saved at that time, and later replaced or removed.
@@ -64,6 +69,7 @@ impl Change {
             ChangeKind::Removed => "removed".into(),
             ChangeKind::Attributes => "attributes".into(),
             ChangeKind::Quota(_) => "quota".into(),
+            ChangeKind::Policy(_) => "policy".into(),
             ChangeKind::Replaced(time) => format!("replaced {}", time.0),
             ChangeKind::Unfinished(time) => format!("unfinished {}", time.0),
         })
@@ -113,7 +119,7 @@ impl Histories {
         let root = Reached { dir: DirId::ROOT, path: Vec::new(), inherited: false };
         self.tree(root, take).await?;
         self.or_skip(b"the history", self.rows(take).await)?;
-        self.or_skip(b"the quotas", self.quotas(take).await)?;
+        self.or_skip(b"the quotas and policies", self.settings(take).await)?;
         self.or_skip(b"the snapshots", self.snapshots(take).await)?;
         self.failure.take().map_or(Ok(()), Err)
     }
@@ -254,25 +260,24 @@ impl Histories {
         Ok(())
     }
 
-    /// Quotas have no history, so this cannot tell which side has changed one.
-    async fn quotas(&self, take: &impl AsyncFn(Change) -> Result<()>) -> Result<()> {
-        let kept = Quotas::of(&self.survivors).list().await?;
-        let mut kept = BTreeMap::from_iter(kept.into_iter().map(|it| (it.dir, it)));
-        let change = |quota: &Quota, limits| {
-            let names = Vec::from_iter(quota.path.iter().map(Name::as_bytes));
-            let path = [&b"/"[..], &names.join(&b'/')].concat();
-            Change { kind: ChangeKind::Quota(limits), path, subject: None }
-        };
-        for own in Quotas::of(&self.lost).list().await? {
-            if kept.remove(&own.dir).is_none_or(|it| it.limits != own.limits) {
-                take(change(&own, Some(own.limits))).await?;
-            }
-        }
-        for quota in kept.values() {
-            match self.lost.stat(quota.dir).await {
-                Ok(_) => take(change(quota, None)).await?,
+    /// Quotas and policies have no history, so this cannot tell which side has changed one.
+    async fn settings(&self, take: &impl AsyncFn(Change) -> Result<()>) -> Result<()> {
+        let (kept, mut own) = (settings_in(&self.survivors).await?, settings_in(&self.lost).await?);
+        for (&dir, (path, _)) in &kept {
+            match self.lost.stat(dir).await {
+                Ok(_) => _ = own.entry(dir).or_insert((path.clone(), DirSettings::default())),
                 Err(error) if error.is(FsError::NotFound) => {}
                 Err(error) => return Err(error.into()),
+            }
+        }
+        for (dir, (path, DirSettings { quota, policy })) in own {
+            let other = kept.get(&dir).map(|it| it.1).unwrap_or_default();
+            let kinds = [
+                (quota != other.quota).then_some(ChangeKind::Quota(quota)),
+                (policy != other.policy).then_some(ChangeKind::Policy(policy)),
+            ];
+            for kind in kinds.into_iter().flatten() {
+                take(Change { kind, path: path.clone(), subject: None }).await?;
             }
         }
         Ok(())
@@ -339,4 +344,23 @@ impl Histories {
             .try_collect()
             .await
     }
+}
+
+/// The directories that have any settings, each with its path.
+async fn settings_in(client: &Client) -> Result<BTreeMap<DirId, (Vec<u8>, DirSettings)>> {
+    let path_of = |names: &[Name]| {
+        [&b"/"[..], &Vec::from_iter(names.iter().map(Name::as_bytes)).join(&b'/')].concat()
+    };
+    let mut all = BTreeMap::new();
+    for Quota { dir, path, limits, .. } in Quotas::of(client).list().await? {
+        all.insert(dir, (path_of(&path), DirSettings { quota: Some(limits), policy: None }));
+    }
+    for (names, policy) in Policies::of(client).list().await? {
+        let path = path_of(&names);
+        let Id::Directory(dir) = client.lstat(&path[..]).await?.id else {
+            return Err(Error::FsError(FsError::NotDirectory, client.seen()).into());
+        };
+        all.entry(dir).or_insert((path, DirSettings::default())).1.policy = Some(policy);
+    }
+    Ok(all)
 }

@@ -9,13 +9,14 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Mode, OFlags, mkdirat, openat};
 use rustix::io::Errno;
 use tidewater_client::Reader;
 use tidewater_deploy::create_private_dir;
-use tidewater_protocol::{Contents, Entry, File, Time};
+use tidewater_protocol::{ClusterMap, Contents, Entry, File, Time};
 use tokio::sync::Semaphore;
 
 use super::changes::{Change, ChangeKind, Subject};
@@ -31,9 +32,9 @@ pub struct Export {
 }
 
 impl Export {
-    pub fn new(into: &Path, cut: Time) -> Result<Export> {
+    pub fn new(into: &Path, cut: Time, map: Arc<ClusterMap>) -> Result<Export> {
         create_private_dir(into)?;
-        let (top, manifest) = (fs::File::open(into)?.into(), Manifest::open(into, cut)?);
+        let (top, manifest) = (fs::File::open(into)?.into(), Manifest::open(into, cut, map)?);
         Ok(Export { top, manifest, turns: Semaphore::new(PARALLEL_FILES) })
     }
 

@@ -1,4 +1,4 @@
-//! What an export's copies do not show: owners, modes, times, extended attributes, removals and quotas.
+//! What an export's copies do not show: owners, modes, times, extended attributes, removals, quotas and policies.
 //!
 //! The copies get none of that. It would take root and a file system that has it all, and would put
 //! users' set-id programs on the operator's machine.
@@ -7,19 +7,21 @@ use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rustix::fs::OFlags;
 use serde::Serialize;
 use tidewater_protocol::quota::Amount;
-use tidewater_protocol::{Access, Entry, Time, Times, Xattrs};
+use tidewater_protocol::{Access, ClusterMap, Entry, Time, Times, Xattrs};
 
 use super::changes::{Change, ChangeKind, Subject};
 use crate::output::ExactPath;
+use crate::policy::ShownPolicy;
 
 /// A file with a line of JSON for each change. A later run adds to it, since that may be able to read less.
-pub struct Manifest(File);
+pub struct Manifest(File, Arc<ClusterMap>);
 
 #[derive(Serialize)]
 struct Line {
@@ -31,6 +33,8 @@ struct Line {
     attributes: Option<Attributes>,
     #[serde(skip_serializing_if = "Option::is_none")]
     limits: Option<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    policy: Option<ShownPolicy>,
 }
 
 #[derive(Serialize)]
@@ -48,10 +52,10 @@ impl Manifest {
         dir.join(format!(".changes-{}.jsonl", cut.0))
     }
 
-    pub fn open(dir: &Path, cut: Time) -> Result<Manifest> {
+    pub fn open(dir: &Path, cut: Time, map: Arc<ClusterMap>) -> Result<Manifest> {
         let mut options = File::options();
         options.append(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
-        Ok(Manifest(options.open(Manifest::path(dir, cut))?))
+        Ok(Manifest(options.open(Manifest::path(dir, cut))?, map))
     }
 
     pub async fn add(&self, change: &Change) -> Result<()> {
@@ -66,10 +70,19 @@ impl Manifest {
             },
             None => None,
         };
-        let limits = if let ChangeKind::Quota(limits) = change.kind { limits } else { None };
+        let (limits, policy) = match change.kind {
+            ChangeKind::Quota(limits) => (limits, None),
+            ChangeKind::Policy(policy) => (None, policy.map(|it| ShownPolicy::new(&self.1, it))),
+            _ => (None, None),
+        };
         let path = ExactPath::new(&change.path);
-        let line =
-            serde_json::to_string(&Line { change: change.label(), path, attributes, limits })?;
+        let line = serde_json::to_string(&Line {
+            change: change.label(),
+            path,
+            attributes,
+            limits,
+            policy,
+        })?;
         Ok((&self.0).write_all((line + "\n").as_bytes())?)
     }
 }

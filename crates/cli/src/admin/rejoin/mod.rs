@@ -122,7 +122,11 @@ impl Rejoin {
         record: &EpochRecord,
         cut: Time,
     ) -> Result<()> {
-        let export = self.export.as_deref().map(|it| Export::new(it, cut)).transpose()?;
+        let export = self
+            .export
+            .as_deref()
+            .map(|it| Export::new(it, cut, cluster.client.map()))
+            .transpose()?;
         let (listed, unread, unwritten) = (Cell::new(0), Cell::new(0), Cell::new(0));
         let take = async |change: Change| {
             listed.update(|it| it + usize::from(change.is_listed()));

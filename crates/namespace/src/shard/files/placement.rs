@@ -86,6 +86,12 @@ impl Files {
         Ok(Some(Copies { wanted, held: self.holders_of(state, &record)? }))
     }
 
+    /// Whether the record or the tail with this id may have been lost in a restore of this shard. It must not pass for purged.
+    pub fn may_have_lost(&self, state: &dyn State, id: FileId) -> Result<bool, KvError> {
+        Ok(self.broken.contains(&id)
+            || (self.progress.lost_after.is_some() && !self.knows(state, id)?))
+    }
+
     pub(super) fn holders_of(
         &self,
         state: &dyn State,
