@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use tidewater_client::{Client, FsError, Listed, Onto, Policies, Quotas, User};
+use tidewater_client::{
+    Client, Error, FsError, Listed, Onto, Policies, Quotas, User, WriteOptions,
+};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::policy::{Expiry, Policy, PolicyChange, RegionSet};
 use tidewater_protocol::quota::PurgeScope;
-use tidewater_protocol::{FileId, NodeKind, RegionId, Role};
+use tidewater_protocol::{FileId, NodeKind, RegionId, RegionState, Role};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Shape, TIMEOUT};
 use tidewater_simulator::sim::{Death, Detail, World};
@@ -21,7 +23,7 @@ use crate::lost_records::{SECOND, back_up_at_rest, prepare, two_sets};
 use crate::restored_primary::{rebuild_the_west, restore};
 use crate::shelf::{contents, violation};
 use crate::snapshots::forgetful;
-use crate::{EAST, Outcome, Shelf, WEST, pass_s, run, run_as_admin, shape};
+use crate::{EAST, Outcome, Shelf, WEST, pass_s, run_as_admin, shape};
 
 /// The records of which `region` has any block.
 pub fn stored_in(shelf: &Shelf, region: RegionId) -> BTreeSet<FileId> {
@@ -102,8 +104,206 @@ fn one_copy_of_a_replacement_releases_only_a_version_that_wanted_one() {
 }
 
 #[test]
+fn a_version_that_was_in_two_regions_outlasts_the_replacements_of_its_replacement() {
+    run_as_admin(0..3, forgetful(2), async |shelf| {
+        let east = shelf.client(EAST);
+        let wide = put(east, "/0/f").await;
+        set(east, "/0", SCRATCH).await;
+        set(east, "/1", SCRATCH).await;
+        let (mut path, mut versions) = ("/0/f", Vec::new());
+        for number in 0..8 {
+            versions.push(put(east, path).await);
+            // From its third version on, the file is elsewhere: by a rename, or by a link.
+            match (number, shelf.world.seed()) {
+                (2, 1) => _ = east.rename(path, "/1/f").await.unwrap(),
+                (2, 2) => _ = east.link(path, "/1/f").await.and(east.remove(path).await).unwrap(),
+                _ => continue,
+            }
+            path = "/1/f";
+        }
+        let left = || versions.iter().filter(|it| stored_in(shelf, EAST).contains(it)).count();
+        shelf
+            .until("the versions between go", || left() <= if path == "/0/f" { 1 } else { 2 })
+            .await?;
+        pass_s(30).await;
+        assert!(stored_in(shelf, WEST).contains(&wide));
+        east.rename(path, "/2/published").await.unwrap();
+        shelf
+            .until("all are released", || left() == 1 && !stored_in(shelf, WEST).contains(&wide))
+            .await
+    });
+}
+
+#[test]
+fn the_last_name_of_a_linked_file_has_the_regions_of_all() {
+    run_as_admin(0..2, forgetful(2), async |shelf| {
+        let east = shelf.client(EAST);
+        set(east, "/0", SCRATCH).await;
+        put(east, "/0/f").await;
+        for name in ["/0/a", "/0/b", "/0/c"] {
+            east.link("/0/f", name).await.unwrap();
+        }
+        match shelf.world.seed() {
+            0 => _ = east.link("/0/b", "/1/wide").await.and(east.remove("/0/b").await).unwrap(),
+            _ => _ = east.rename("/0/b", "/1/wide").await.unwrap(),
+        }
+        for name in ["/1/wide", "/0/a", "/0/c"] {
+            east.remove(name).await.unwrap();
+        }
+        let mut writer = east.writer("/0/f", Onto::Overwrite).await.unwrap();
+        writer.write(contents(0)).await.unwrap();
+        let next = writer.close().await.unwrap().value;
+        shelf.until("its next version is copied", || stored_in(shelf, WEST).contains(&next)).await
+    });
+}
+
+/// Runs `work` while no label spreads.
+async fn without_labels(work: impl Future<Output = ()>) {
+    planted::plant(Some(Bug::StopSpreading));
+    work.await;
+    planted::plant(None);
+}
+
+#[test]
+fn a_release_goes_by_the_tree_and_the_records_and_not_by_a_label() {
+    run_as_admin(0..1, forgetful(2), async |shelf| {
+        let east = shelf.client(EAST);
+        east.make_dir_all("/0/job/deep", 0o777).await.unwrap();
+        set(east, "/0", SCRATCH).await;
+        let (old, copied) = (put(east, "/0/job/deep/f").await, put(east, "/0/copied").await);
+        let time = east
+            .sync()
+            .await
+            .and(copy(east, "/0/copied", "/1/copy").await)
+            .and(east.sync().await)
+            .unwrap();
+        Policies::of(east).until_queued(time).await.unwrap();
+        east.remove("/1/copy").await.unwrap();
+        let plain = put(east, "/0/plain").await;
+        without_labels(async {
+            east.rename("/0/job", "/1/job").await.unwrap();
+            for path in ["/1/job/deep/f", "/0/copied", "/0/plain"] {
+                put(east, path).await;
+            }
+            shelf
+                .until("one is released", || !stored_in(shelf, EAST).contains(&plain))
+                .await
+                .unwrap();
+            pass_s(30).await;
+            assert!(stored_in(shelf, EAST).is_superset(&[old, copied].into()));
+        })
+        .await;
+        shelf.until("it is released in the end", || !stored_in(shelf, EAST).contains(&old)).await
+    });
+}
+
+#[test]
+fn what_leaves_a_published_tree_before_the_label_arrives_gets_its_regions() {
+    run_as_admin(0..2, two_sets(2, 3), async |shelf| {
+        let east = shelf.client(EAST);
+        set(east, "/0", SCRATCH).await;
+        let mut files = BTreeSet::new();
+        for dir in ["moved/deep", "removed", "narrowed/deep", "swapped/deep", "many"] {
+            east.make_dir_all(&format!("/0/job/a/{dir}"), 0o777).await.unwrap();
+            files.insert(put(east, &format!("/0/job/a/{dir}/f")).await);
+        }
+        // More than one look at the history takes.
+        let many = Vec::from_iter((0..300).map(|it| format!("/0/job/a/many/{it}")));
+        files.extend(join_all(many.iter().map(|it| put(east, it))).await);
+        let before = put(east, "/0/job/a/before").await;
+        east.remove("/0/job/a/before").await.unwrap();
+        without_labels(async {
+            east.rename("/0/job", "/1/job").await.unwrap();
+            east.rename("/1/job/a/moved", "/0/moved").await.unwrap();
+            east.remove_all("/1/job/a/removed").await.unwrap();
+            east.remove_all("/1/job/a/many").await.unwrap();
+            Policies::of(east)
+                .change("/1/job/a/narrowed", PolicyChange::Set(SCRATCH))
+                .await
+                .unwrap();
+            east.rename("/1/job/a/swapped/deep", "/0/deep").await.unwrap();
+            east.rename("/1/job/a/swapped", "/0/deep/swapped").await.unwrap();
+            east.rename("/1/job", "/0/job").await.unwrap();
+        })
+        .await;
+        shelf.client(WEST).sync_contents().await.unwrap();
+        assert!(!stored_in(shelf, WEST).contains(&before));
+        assert_eq!(stored_in(shelf, WEST), files);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_restored_directory_has_its_policy_before_its_first_file() {
+    run_as_admin(0..3, two_sets(2, 3), async |shelf| {
+        let (root, user) = (shelf.client(EAST), User { uid: 7, gid: 7, ..User::ROOT });
+        let user = &root.as_user(user);
+        user.make_dir_all("/0/top/own", 0o777).await.unwrap();
+        set(root, "/0/top/own", Policy { expiry: Some(Expiry::Never), ..SCRATCH }).await;
+        set(root, "/0", expiring(5)).await;
+        let (file, listed) =
+            (put(user, "/0/top/own/f").await, Policies::of(root).list().await.unwrap());
+        root.remove_all("/0/top").await.unwrap();
+        let (client, path) = [(root, "/0/top"), (user, "/0/top"), (root, "/0/top/own/f")]
+            [shelf.world.seed() as usize];
+        client.restore(path).await.unwrap();
+        assert_eq!(Policies::of(root).list().await.unwrap(), listed);
+        pass_s(30).await;
+        assert_eq!(
+            (count(root, "/0/top/own").await, stored_in(shelf, WEST).contains(&file)),
+            (1, false)
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_leader_refuses_a_retiring_regions_file_that_reaches_it_from_within_the_primary() {
+    run_as_admin(0..2, shape(2, 3), async |shelf| {
+        let (east, (recorder, mut requests)) = (shelf.client(EAST), tokio::sync::mpsc::channel(1));
+        let recording = shelf.client(WEST).with(WriteOptions::recording(recorder));
+        let withhold = async { requests.recv().await.map(|(request, _)| request).unwrap() };
+        let (_, request) = join(recording.put("/0/f", contents(0)), withhold).await;
+        // On odd seeds nothing is retired, which shows that the request is good.
+        let is_retiring = shelf.world.seed() % 2 == 0;
+        let mut map = shelf.cluster.map();
+        if is_retiring {
+            map.regions[usize::from(WEST.0)].state = RegionState::Retiring;
+            shelf.cluster.set_map(map).await?;
+            pass_s(1).await;
+        }
+        // That is how it comes from a voter that has yet to hear of the retirement.
+        _ = east.resend(&request, tokio::time::Instant::now() + Duration::from_secs(2)).await;
+        assert_eq!(count(east, "/0").await, usize::from(!is_retiring));
+        Ok(())
+    });
+}
+
+#[test]
+fn nothing_expires_in_the_home_of_the_s3_gateways() {
+    run_as_admin(0..1, shape(1, 0), async |shelf| {
+        let east = shelf.client(EAST);
+        for dir in ["/.s3/keys", "/.s3/uploads", "/0/.s3"] {
+            east.make_dir_all(dir, 0o777).await.unwrap();
+            east.put(&format!("{dir}/f"), "x").await.unwrap();
+        }
+        set(east, "/", expiring(2)).await;
+        set(east, "/.s3/uploads", expiring(2)).await;
+        pass_s(15).await;
+        for (dir, left) in [("/.s3/keys", 1), ("/.s3/uploads", 1), ("/0/.s3", 0)] {
+            let (_, in_force) = Policies::of(east).in_force(dir).await.unwrap();
+            assert_eq!(
+                (count(east, dir).await, in_force.policy.lifetime().is_none()),
+                (left, left == 1)
+            );
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_purge_drops_the_copies_of_every_widening() {
-    run(0..2, forgetful(3), async |shelf| {
+    run_as_admin(0..2, forgetful(3), async |shelf| {
         let east = shelf.client(EAST);
         set(east, "/0", SCRATCH).await;
         set(east, "/1", Policy { regions: Some(RegionSet::only(WEST)), expiry: None }).await;
@@ -127,7 +327,7 @@ fn a_purge_drops_the_copies_of_every_widening() {
 
 #[test]
 fn files_and_directories_that_are_made_during_a_move_out_of_scratch_get_all_regions() {
-    run(0..6, two_sets(2, 3), async |shelf| {
+    run_as_admin(0..6, two_sets(2, 3), async |shelf| {
         let (east, is_over) = (shelf.client(EAST), Cell::new(false));
         set(east, "/0", SCRATCH).await;
         let top = east.make_dir_all("/0/job/deep", 0o777).await.unwrap().value;
@@ -166,7 +366,7 @@ fn files_and_directories_that_are_made_during_a_move_out_of_scratch_get_all_regi
 
 #[test]
 fn a_home_that_has_lost_a_widening_is_told_again() {
-    run(0..2, two_sets(2, 3), async |shelf| {
+    run_as_admin(0..2, two_sets(2, 3), async |shelf| {
         let east = shelf.client(EAST);
         prepare(shelf, SECOND).await;
         set(east, "/home", SCRATCH).await;
@@ -186,7 +386,7 @@ fn a_home_that_has_lost_a_widening_is_told_again() {
 
 #[test]
 fn neither_readers_nor_the_scrub_nor_repair_store_a_file_that_is_kept_elsewhere() {
-    run(0..2, forgetful(2), async |shelf| {
+    run_as_admin(0..2, forgetful(2), async |shelf| {
         let (east, west) = (shelf.client(EAST), shelf.client(WEST));
         set(east, "/0", SCRATCH).await;
         let (_, wide) = (put(east, "/0/f").await, put(east, "/1/f").await);
@@ -207,8 +407,17 @@ fn neither_readers_nor_the_scrub_nor_repair_store_a_file_that_is_kept_elsewhere(
 }
 
 #[test]
-fn only_root_sets_a_policy_or_removes_its_directory() {
-    run(0..1, shape(1, 0), async |shelf| {
+fn only_an_admin_sets_a_policy_and_only_root_removes_its_directory() {
+    run_as_admin(0..1, shape(1, 0), async |shelf| {
+        for role in [Role::Host, Role::User(User::ROOT)] {
+            let client = shelf.cluster.caller_as(EAST, role).await?.client;
+            for change in
+                [PolicyChange::Set(expiring(1)), PolicyChange::Set(SCRATCH), PolicyChange::Remove]
+            {
+                let refusal = Policies::of(&client).change("/", change).await.unwrap_err();
+                assert!(matches!(refusal, Error::Forbidden), "{refusal:?}");
+            }
+        }
         let (root, user) = (shelf.client(EAST), User { uid: 7, gid: 7, ..User::ROOT });
         let user = &root.as_user(user);
         user.make_dir("/0/own", 0o777).await.unwrap();
@@ -256,13 +465,13 @@ async fn stop_expiry(shelf: &Shelf<'_>) -> Outcome {
 
 #[test]
 fn nothing_expires_once_a_move_out_or_a_change_of_the_policy_has_returned() {
-    run(0..8, two_sets(1, 0), stop_expiry);
+    run_as_admin(0..8, two_sets(1, 0), stop_expiry);
     catches(Bug::ExpireWithoutPath, "expired afterwards", two_sets(1, 0), stop_expiry);
 }
 
 #[test]
 fn an_expiry_counts_no_outage_goes_on_after_it_and_is_an_ordinary_removal() {
-    run(0..2, two_sets(1, 3), async |shelf| {
+    run_as_admin(0..2, two_sets(1, 3), async |shelf| {
         let east = shelf.client(EAST);
         set(east, "/", expiring(20)).await;
         put(east, "/0/f").await;

@@ -3,7 +3,8 @@
 //!
 //! The model knows each file's bytes, the records that they are in, and the regions that those want. It is compared with
 //! the listings, with what the cluster says of each file, and with the blocks on the disks. On even seeds the test waits
-//! for labels to spread, so the regions are exact. On odd seeds it does not, and they are a lower bound.
+//! for labels to spread, so the regions are exact. On odd seeds it does not, and they are a lower bound. A second test stops
+//! the spreading for as long as it works, which must change no answer.
 //! `POLICY_SEEDS=100..400` runs other seeds.
 
 use std::cell::Cell;
@@ -16,7 +17,7 @@ use tidewater_client::{
     Client, Entry, Error, Excerpt, FsError, Onto, Policies, Quotas, Snapshots, Writing,
 };
 use tidewater_promotion::Promotion;
-use tidewater_protocol::planted::Bug;
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::policy::{Expiry, Policy, PolicyChange, RegionSet};
 use tidewater_protocol::quota::{PurgeScope, QuotaChange};
 use tidewater_protocol::{FileId, NodeKind, RegionId, RegionState, Role};
@@ -69,6 +70,8 @@ struct File {
     bytes: Vec<u8>,
     records: Vec<FileId>,
     regions: RegionSet,
+    /// Those that its entry may have been handed by another name of a linked file.
+    spare: RegionSet,
     inode: u64,
     changed: Duration,
     /// Whether it has been old enough to expire at any time since it was last seen.
@@ -82,6 +85,10 @@ struct Model {
     files: BTreeMap<Place, File>,
     /// The regions that each record wants.
     records: BTreeMap<FileId, RegionSet>,
+    /// Those that it may want besides.
+    spare: BTreeMap<FileId, RegionSet>,
+    /// By inode, the regions of the names that a linked file has lost. Its last name has them all.
+    handed_on: BTreeMap<u64, RegionSet>,
     removed: Option<(Place, File)>,
     /// By path.
     in_snapshots: BTreeMap<String, File>,
@@ -135,14 +142,47 @@ impl Model {
     /// Lists `file` at a place, and gives it and its records those regions too.
     fn put(&mut self, at: Place, mut file: File, more: RegionSet, now: Duration) {
         file.regions = file.regions | more | self.label(at.0);
-        self.widen(&file);
-        self.files.insert(at, File { changed: now, may_be_gone: false, ..file });
+        self.widen(&file, self.wanted_in(at.0));
+        let inode = file.inode;
+        let old = self.files.insert(at, File { changed: now, may_be_gone: false, ..file });
+        old.filter(|it| it.inode != inode).into_iter().for_each(|it| self.lose_name(&it));
     }
 
-    fn widen(&mut self, file: &File) {
+    /// The records of `file` get its regions, and those of its place whatever the label there says.
+    fn widen(&mut self, file: &File, of_place: RegionSet) {
         for &id in &file.records {
-            let wanted = self.records.entry(id).or_default();
-            *wanted = *wanted | file.regions;
+            let (wanted, spare) =
+                (self.records.entry(id).or_default(), self.spare.entry(id).or_default());
+            (*wanted, *spare) = (*wanted | file.regions | of_place, *spare | file.spare);
+        }
+    }
+
+    fn lose_name(&mut self, old: &File) {
+        let handed_on = self.handed_on.entry(old.inode).or_default();
+        *handed_on = *handed_on | old.regions;
+        let handed_on = *handed_on;
+        let others =
+            Vec::from_iter(self.files.clone().into_iter().filter(|it| it.1.inode == old.inode));
+        let sure = if others.len() == 1 { handed_on } else { RegionSet::NONE };
+        for (at, file) in others {
+            let file = File {
+                regions: file.regions | sure,
+                spare: file.spare | old.spare | handed_on,
+                ..file
+            };
+            self.widen(&file, RegionSet::NONE);
+            self.files.insert(at, file);
+        }
+    }
+
+    /// Comes with each move of a directory and each change of a policy. A file gets the regions of every place that it has had.
+    fn relabel(&mut self) {
+        for (at, mut file) in self.files.clone() {
+            let wanted = self.wanted_in(at.0);
+            file.spare = file.spare | if file.may_be_gone { wanted } else { RegionSet::NONE };
+            self.widen(&file, if file.may_be_gone { RegionSet::NONE } else { wanted });
+            // It may expire before or after its entry is swept.
+            self.files.insert(at, File { spare: file.spare | wanted, ..file });
         }
     }
 
@@ -150,7 +190,7 @@ impl Model {
     fn sweep(&mut self) {
         for (at, mut file) in self.files.clone() {
             file.regions = file.regions | self.wanted_in(at.0);
-            self.widen(&file);
+            self.widen(&file, RegionSet::NONE);
             self.files.insert(at, file);
         }
     }
@@ -158,6 +198,11 @@ impl Model {
     /// The regions that want all of `file`.
     fn keepers(&self, file: &File) -> RegionSet {
         file.records.iter().fold(EVERYWHERE, |all, id| all & self.records[id])
+    }
+
+    /// The same, with those that may.
+    fn most_keepers(&self, records: &[FileId]) -> RegionSet {
+        records.iter().fold(EVERYWHERE, |all, id| all & (self.records[id] | self.spare[id]))
     }
 }
 
@@ -170,8 +215,8 @@ struct Test<'a> {
 }
 
 impl<'a> Test<'a> {
-    async fn new(shelf: &'a Shelf<'a>) -> Result<Test<'a>, Violation> {
-        let model = Model { is_exact: shelf.world.seed().is_multiple_of(2), ..Model::default() };
+    async fn new(shelf: &'a Shelf<'a>, is_exact: bool) -> Result<Test<'a>, Violation> {
+        let model = Model { is_exact, ..Model::default() };
         let mut test = Test { shelf, world: shelf.world, clients: Vec::new(), model, next: 0 };
         test.connect().await?;
         let top = |it: u64| Dir { name: it.to_string(), ..Dir::default() };
@@ -262,6 +307,7 @@ impl<'a> Test<'a> {
             dir.changed = began;
             dir.own =
                 if let PolicyChange::Set(it) = change { it.or(dir.own) } else { Policy::default() };
+            self.model.relabel();
         }
         self.after_relabelling().await
     }
@@ -269,14 +315,17 @@ impl<'a> Test<'a> {
     async fn move_dir(&mut self) -> Outcome {
         let (dir, parent, began) = (self.any_dir(), self.any_dir(), self.world.now());
         let Some(old) = self.model.dirs[dir].parent else { return Ok(()) };
-        if old == parent || self.model.chain(parent).any(|it| it == dir) {
+        let parent = if self.world.chance(0.25) { old } else { parent };
+        if self.model.chain(parent).any(|it| it == dir) {
             return Ok(());
         }
-        let from = self.model.path_of(dir);
-        let to = self.model.path(&(parent, self.model.dirs[dir].name.clone()));
+        let (from, name) = (self.model.path_of(dir), format!("d{}", self.number()));
+        let to = self.model.path(&(parent, name.clone()));
         self.world.note(format_args!("mv {from} {to}"));
         if self.is_applied(self.primary().rename(&from, &to).await)? {
-            (self.model.dirs[dir].parent, self.model.dirs[dir].moved) = (Some(parent), began);
+            let dir = &mut self.model.dirs[dir];
+            (dir.parent, dir.name, dir.moved) = (Some(parent), name, began);
+            self.model.relabel();
         }
         if self.world.chance(0.4) {
             self.sync(dir).await?;
@@ -353,12 +402,19 @@ impl<'a> Test<'a> {
             }
         };
         if self.is_applied(settled(client, share).await)? {
-            let shared =
-                old.records.iter().fold(RegionSet::NONE, |all, id| all | self.model.records[id]);
+            // While labels lag, the records may not have heard of all their regions yet.
+            let heard = old.records.iter().filter(|_| self.model.is_exact);
+            let shared = heard.fold(RegionSet::NONE, |all, id| all | self.model.records[id]);
             let source =
                 if links { old.regions | self.model.label(from.0) } else { RegionSet::NONE };
             let inode = if links { old.inode } else { self.number() };
-            let file = File { regions: RegionSet::NONE, inode, ..old };
+            let spare = old
+                .records
+                .iter()
+                .fold(if links { old.spare } else { RegionSet::NONE }, |all, id| {
+                    all | self.model.spare[id]
+                });
+            let file = File { regions: RegionSet::NONE, spare, inode, ..old };
             self.model.put(to, file, shared | source, began);
         }
         Ok(())
@@ -395,6 +451,7 @@ impl<'a> Test<'a> {
         self.world.note(format_args!("rm {path}"));
         if self.is_applied(settled(client, async |it| it.remove(&path).await).await)? {
             self.model.files.remove(&at);
+            self.model.lose_name(&file);
             self.model.removed = Some((at, file));
         }
         Ok(())
@@ -418,10 +475,15 @@ impl<'a> Test<'a> {
 
     /// Once `sync --contents` of a directory has returned, each file is where its directory wants it, or has been named.
     async fn sync(&mut self, dir: usize) -> Outcome {
+        self.sync_or_retry(dir).await.map(drop)
+    }
+
+    /// Returns whether it has ended with an answer.
+    async fn sync_or_retry(&mut self, dir: usize) -> Result<bool, Violation> {
         let top = self.model.path_of(dir);
         let client = self.primary().with_timeout(Duration::from_secs(20));
         let lone = match client.sync_all_but_lone(&top).await {
-            Err(Error::RetryLater(_)) => return Ok(()),
+            Err(Error::RetryLater(_)) => return Ok(false),
             synced => synced.map_err(violation)?.value,
         };
         let stored = REGIONS.map(|it| stored_in(self.shelf, it));
@@ -436,7 +498,10 @@ impl<'a> Test<'a> {
             let holders = RegionSet::from_iter(REGIONS.into_iter().filter(has_all));
             let has_policy = model.chain(at.0).any(|it| model.dirs[it].own.regions.is_some());
             let is_right = match lone.contains(&path.as_bytes()[top.len() + 1..].to_vec()) {
-                true => (model.keepers(file) | model.wanted_in(at.0)).count() < 2,
+                true => {
+                    let heard = if model.is_exact { model.keepers(file) } else { file.regions };
+                    (heard | model.wanted_in(at.0)).count() < 2 && !file.records.is_empty()
+                }
                 false => {
                     holders.count() >= 2 && (!has_policy || holders.covers(model.wanted_in(at.0)))
                 }
@@ -445,7 +510,7 @@ impl<'a> Test<'a> {
                 return Err(Violation(format!("sync has returned with {path} in {holders:?}")));
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Lists the tree. A file is missing only if it was old enough.
@@ -453,12 +518,13 @@ impl<'a> Test<'a> {
         let tree = self.primary().list_tree("/").await.map_err(violation)?.value;
         let listed = BTreeSet::from_iter(tree.into_iter().map(|it| it.path));
         self.model.age(self.world.now());
-        for (at, file) in std::mem::take(&mut self.model.files) {
-            let path = self.model.path(&at);
+        for at in Vec::from_iter(self.model.files.keys().cloned()) {
+            let (path, file) = (self.model.path(&at), self.model.files.remove(&at).unwrap());
             if listed.contains(&path.as_bytes()[1..]) {
                 self.model.files.insert(at, File { may_be_gone: false, ..file });
             } else if file.may_be_gone {
                 self.world.note(format_args!("{path} has expired"));
+                self.model.lose_name(&file);
             } else {
                 return Err(Violation(format!("{path} has expired early")));
             }
@@ -576,7 +642,9 @@ impl<'a> Test<'a> {
         for (path, file) in self.all_files() {
             let Some(holders) = self.holders(&path, &file).await? else { continue };
             let wanted = self.model.keepers(&file);
-            if !holders.covers(wanted) || (self.model.is_exact && holders != wanted) {
+            if !holders.covers(wanted)
+                || (self.model.is_exact && !self.model.most_keepers(&file.records).covers(holders))
+            {
                 return Err(Violation(format!(
                     "{path} is held in {holders:?}, and not {wanted:?}"
                 )));
@@ -609,7 +677,8 @@ impl<'a> Test<'a> {
         for region in REGIONS.into_iter().filter(|_| self.model.is_exact) {
             let stored = stored_in(self.shelf, region);
             let records = self.model.files.values().flat_map(|it| &it.records);
-            let mut unwanted = records.filter(|id| !self.model.records[id].contains(region));
+            let mut unwanted =
+                records.filter(|&&id| !self.model.most_keepers(&[id]).contains(region));
             if let Some(id) = unwanted.find(|id| stored.contains(id)) {
                 return Err(Violation(format!(
                     "region {region} stores {id}, which it does not want"
@@ -672,11 +741,33 @@ impl<'a> Test<'a> {
 }
 
 async fn mix(shelf: &Shelf<'_>) -> Outcome {
-    let mut test = Test::new(shelf).await?;
+    let mut test = Test::new(shelf, shelf.world.seed().is_multiple_of(2)).await?;
     test.work_under_faults(70).await?;
     let files = test.compare().await?;
     test.promote(files).await?;
     test.work_under_faults(40).await?;
+    test.compare().await?;
+    test.until_expired().await
+}
+
+/// No label spreads until the end, when every file must still get the regions of each place that it has had.
+async fn mix_without_labels(shelf: &Shelf<'_>) -> Outcome {
+    let mut test = Test::new(shelf, false).await?;
+    test.until_queued().await?;
+    planted::plant(Some(Bug::StopSpreading));
+    let stopped = async {
+        test.work_under_faults(90).await?;
+        shelf.cluster.until_storage_is_whole().await?;
+        for top in 0..Shelf::DIRS as usize {
+            if !test.sync_or_retry(top).await? {
+                return Err(Violation(format!("sync of /{top} waits for a label")));
+            }
+        }
+        Ok(())
+    };
+    let outcome = stopped.await;
+    planted::plant(None);
+    outcome?;
     test.compare().await?;
     test.until_expired().await
 }
@@ -691,6 +782,13 @@ fn shape() -> Shape {
 #[test]
 fn each_file_is_where_its_policies_say_and_none_expires_early_whatever_fails() {
     run_as_admin(seeds("POLICY_SEEDS", 0..4), shape(), mix);
+}
+
+#[test]
+fn sync_and_expiry_are_exact_and_sync_ends_though_no_label_spreads() {
+    // What has left a directory is found in its history, so that must outlast the stop.
+    let shape = Shape { retention: Duration::from_secs(600), ..shape() };
+    run_as_admin(seeds("POLICY_SEEDS", 0..3), shape, mix_without_labels);
 }
 
 #[test]
