@@ -157,7 +157,8 @@ impl Writers {
         let has_another = |mode| {
             let (sight, found) =
                 (Sight::begin(), self.processes.has_open(thread, self.file, &[mode]));
-            is_unseen = found.is_none() && sight.is_impaired();
+            is_unseen = found.is_none()
+                && (sight.is_impaired() || self.processes.has_too_many_descriptors(thread));
             found == Some(true) || is_unseen
         };
         let decision =

@@ -11,7 +11,7 @@ use tidewater_protocol::quota::{Amount, UnsavedAmount};
 use tokio::time::{sleep, timeout};
 
 use super::demands::Demand;
-use super::fate::RefusedWrite;
+use super::fate::{LINKED, RefusedWrite};
 use super::{Draft, Work};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
@@ -94,7 +94,35 @@ impl Draft {
         self.note_forecast(work, outcome, room_bytes, charge)
     }
 
-    /// The same before it grows to `size` by a hole.
+    /// Comes before a save stores any byte, and fails if the trouble that refused the last one still holds. A stream that
+    /// waits is saved every two seconds, and in a cut no upload can be given up, so its copies would fill the region.
+    pub(super) async fn foresee_save(&self, work: &Work) -> Result<()> {
+        let (table, client) = (&self.draft_table, self.client());
+        let Some(Place { dir, name }) = self.place().filter(|_| self.is_dirty()) else {
+            return Ok(());
+        };
+        let (size, saved_len) = (self.size(), self.outline.lock().saved_len);
+        match work.fate.last_failure() {
+            Some(Error(libc::EROFS | libc::EAGAIN | libc::ETIMEDOUT)) => {
+                return Ok(table.client.require_writes(dir).await?);
+            }
+            Some(LINKED) if !self.has_lost_its_name().await => self.require_unlinked().await?,
+            // A save that shortens a file may be taken where there is no room.
+            Some(Error(libc::ENOSPC)) if size > saved_len => {
+                table.forecast.require_room(self.bytes_to_store(work, size, 0)).await?
+            }
+            Some(Error(libc::EDQUOT)) if size > saved_len => {
+                let (charge, others) = (self.charge(work, size, 0), Amount::default());
+                Quotas::of(&client)
+                    .require_room_beside((dir, name), charge, others, Vec::new)
+                    .await?;
+            }
+            _ => {}
+        }
+        Ok(table.forecast.require_primary(dir).await?)
+    }
+
+    /// The same as [`Draft::foresee`], before it grows to `size` by a hole.
     pub(super) async fn foresee_growth(&self, work: &mut Work, size: u64) -> Result<()> {
         if self.place().is_none() {
             return Ok(());

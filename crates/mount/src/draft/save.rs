@@ -302,10 +302,7 @@ impl Draft {
         self.settle(work).await?;
         work.require_sound()?;
         work.fate.refused_write().map_or(Ok(()), |write| Err(write.error))?;
-        if work.fate.last_failure() == Some(LINKED) && !Box::pin(self.has_lost_its_name()).await {
-            // Its bytes are not sent again in vain.
-            self.require_unlinked().await?;
-        }
+        Box::pin(self.foresee_save(work)).await.inspect_err(|_| work.upload.pause())?;
         let unchecked: Vec<_> = work.unchecked.values().flatten().cloned().collect();
         match require_current(&self.draft_table.client, &unchecked).await {
             Err(Error::CONFLICT) => return Err(self.fail(work, Error::CONFLICT)),

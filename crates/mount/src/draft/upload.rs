@@ -107,6 +107,11 @@ impl Upload {
         (self.run, self.stream) = (None, None);
     }
 
+    /// Sends no more before the next save, which may use what has been sent.
+    pub fn pause(&mut self) {
+        self.run = None;
+    }
+
     /// A [shortcut](Sending::is_shortcut) has failed, and is not to be taken again.
     pub fn distrust(&mut self) {
         self.is_wary = true;

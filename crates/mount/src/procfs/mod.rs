@@ -104,6 +104,11 @@ pub trait Processes: Send + Sync {
     /// Whether the thread has a descriptor that writes to the draft with one of the `modes`. Nothing if that cannot be seen.
     fn has_open(&self, thread: Pid, file: Numbers, modes: &[Mode]) -> Option<bool>;
 
+    /// Whether the thread may have more descriptors than [`Processes::has_open`] looks at.
+    fn has_too_many_descriptors(&self, _thread: Pid) -> bool {
+        false
+    }
+
     /// Whether the `heir` has the inode with that node id open, and is not seen to lack any open of it that the `process` has.
     fn may_have_inherited(&self, _heir: Pid, _process: Pid, _node: u64) -> bool {
         true

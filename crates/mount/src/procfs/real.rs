@@ -29,8 +29,8 @@ const SIGNAL_BITS: u32 = 0x7f;
 const PF_SIGNALED: u32 = 0x400;
 
 /// How many of a process's descriptors are looked at, so that nobody can keep the mount busy with a million.
-/// It is the usual limit of a process. Of one that has more, the mount may not be able to tell.
-pub(super) const MAX_DESCRIPTORS: usize = 1024;
+/// A look at so many takes a few tenths of a second. Of a process that has more, the mount may not be able to tell.
+pub(super) const MAX_DESCRIPTORS: usize = 1 << 16;
 
 /// Room for a thread's `status`, unless it has hundreds of groups.
 const STATUS_BYTES: usize = 4096;
@@ -157,6 +157,11 @@ impl Processes for Procfs {
         let (own_device, own_modes) = (device.clone(), modes.to_vec());
         unless_in_exec(self, thread, move || has_open(thread, (&own_device, file[0]), &own_modes))
             .unwrap_or_else(|| self.fdinfo.has_open(thread, (device.clone(), file), modes.to_vec()))
+    }
+
+    fn has_too_many_descriptors(&self, thread: Pid) -> bool {
+        let room = self.status(thread).ok().and_then(|it| number::<usize>(&it, "FDSize:"));
+        room.is_some_and(|it| it > MAX_DESCRIPTORS)
     }
 
     fn descriptors_of(&self, process: Pid, node: u64) -> Vec<u32> {
