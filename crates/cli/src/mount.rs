@@ -57,9 +57,12 @@ pub struct Mount {
     /// Have writes wait this long, such as 30m, for the end of an outage, where they would get EROFS. Reads go on meanwhile
     #[arg(long, value_name = "TIME", value_parser = up_to_a_day, conflicts_with_all = ["snapshot", "read_only"])]
     wait_for_primary: Option<Duration>,
-    /// Go on top of the mount that is there, to upgrade it under its jobs. That one exits once nothing is left in it
+    /// Take the place of the mount that is there, at a moment when no process is in it. No job's call fails. It needs Linux 6.5
     #[arg(long, conflicts_with = "snapshot")]
     replace: bool,
+    /// How long --replace waits for that moment. It then fails, and the old mount serves on
+    #[arg(long, value_name = "TIME", value_parser = up_to_a_day, default_value = "1m", requires = "replace")]
+    replace_timeout: Duration,
     /// Refuse every change
     #[arg(long)]
     read_only: bool,
@@ -106,6 +109,7 @@ impl Mount {
             cache_all,
             wait_for_primary,
             replace,
+            replace_timeout,
             read_only,
             no_exec,
             allow_other,
@@ -132,9 +136,9 @@ impl Mount {
             cache_time: cache.unwrap_or_default(),
             caches_all: cache_all,
             wait_for_primary: wait_for_primary.unwrap_or_default(),
-            replaces: replace,
+            replaces: replace.then_some(replace_timeout),
         };
-        let stop = stop_signal()?;
+        let stop = stop_signal()?.map(drop).shared();
         // Other users' unsaved files must not go with the terminal of whoever mounted.
         outlive_hangups()?;
         let cannot_mount = |e| Exit::usage(format!("cannot mount {}: {e}", dir.display()));
@@ -144,9 +148,9 @@ impl Mount {
             let mounted =
                 mount::SnapshotMount::new(client, found, &dir, how).await.map_err(cannot_mount)?;
             announce(&dir, replace);
-            return mounted.serve(async { drop(stop.await) }).await.context("the mount failed");
+            return mounted.serve(stop).await.context("the mount failed");
         }
-        let mounted = mount::Mount::new(client, &dir, how).await;
+        let mounted = mount::Mount::new(client, &dir, how, stop.clone()).await;
         let mounted = mounted.map_err(cannot_mount)?;
         if let Some(listener) = listener {
             let (dir, stats) = (std::path::absolute(&dir)?, mounted.stats());
@@ -154,7 +158,7 @@ impl Mount {
             tokio::spawn(select(Box::pin(serving), Box::pin(mounted.replaced())).map(drop));
         }
         announce(&dir, replace);
-        mounted.serve(async { drop(stop.await) }).await.context("the mount failed")
+        mounted.serve(stop).await.context("the mount failed")
     }
 }
 

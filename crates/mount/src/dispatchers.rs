@@ -66,11 +66,6 @@ impl Dispatchers {
         self.own().dispatched.fetch_add(1, SeqCst);
     }
 
-    /// How many requests have been dispatched.
-    pub fn count(&self) -> u64 {
-        self.0.lock().values().map(|it| it.dispatched.load(SeqCst)).sum()
-    }
-
     /// Waits until the other threads have dispatched the requests that they have taken by now.
     pub async fn until_dispatched(&self) {
         if self.0.lock().len() < THREADS {

@@ -34,7 +34,6 @@ impl Linking<'_> {
             return Err(Error(libc::EXDEV));
         }
         let from = name_of(&fs.inode(ino)?).ok_or(FsError::NotFound)?;
-        let elsewhere = fs.settle_elsewhere(caller, &from).await?;
         fs.mappings().collect_pages_at(&from, caller.thread).await;
         fs.draft_table.require_none_failed(&from, caller.thread).await?;
         let _naming = fs.naming.change(vec![&from, &to]).await;
@@ -56,7 +55,7 @@ impl Linking<'_> {
         fs.draft_table.require_not_outdated(&from).await?;
         fs.draft_table.prefixes.require_whole(&from).await?;
         fs.draft_table.endings.finish(&from).await;
-        let own_stream = drafts.iter().find_map(|it| it.own_stream()).or(elsewhere.own_stream);
+        let own_stream = drafts.iter().find_map(|it| it.own_stream());
         let linker = caller.on_path().with_own_stream(own_stream);
         let own = fs.inode(ino)?.attributes(ino).stat;
         // A call that names the file is for whatever has that name. The kernel would look only once more, and could be

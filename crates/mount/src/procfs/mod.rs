@@ -2,7 +2,7 @@
 //!
 //! A FUSE request names only the calling thread. [`Processes`] answers the other questions: whose thread
 //! it is, whether it is dying, which descriptors it has, and which system call it is in. Only a process
-//! that has made a request, and its ancestors, are looked at, but for [`Processes::is_any_killed_unmapping`] and [`Holders`].
+//! that has made a request, and its ancestors, are looked at, but for [`Processes::is_any_killed_unmapping`] and [`holders_of`].
 
 mod descriptor;
 mod ending;
@@ -25,7 +25,7 @@ use std::path::Path;
 pub use ending::Ending;
 pub use exec::unless_in_exec;
 use futures::future::BoxFuture;
-pub use holders::{Holders, has_kernel_locks, mounts_of};
+pub use holders::{has_kernel_locks, holders_of, mounts_of};
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
 pub use real::Procfs;
 pub use shortage::Sight;

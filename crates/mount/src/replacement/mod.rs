@@ -1,284 +1,235 @@
-//! `mount --replace`: a new mount goes on top of a running one, which goes on serving those who are in it.
+//! `mount --replace`: a new mount takes the place of a running one at a moment when no process is in that.
 //!
-//! No state is handed over. The mounts at one directory are its *generations*, and act as so many machines, but for one thing.
-//! A job may write a file through one and rename it through another, by an absolute and a relative path or because the
-//! replacement came in between. So a generation that is asked to rename or link a file first has the others *settle* it: they do
-//! what they would before their own rename. Afterwards their drafts go along to the new name.
+//! A job must never be in both. Its descriptors would stay in the old mount while its absolute paths led to the new one, and
+//! the two share no draft, lock, socket or pipe. So the new mount goes *beneath* the old one, and repeats a plain `umount`,
+//! which Linux refuses while any descriptor, mapping or working directory is there. A container with a copy of its own goes on
+//! in the old mount alone, and that exits when the kernel ends its connection.
 //!
-//! Generations talk over abstract Unix sockets, one message each way. A mount shows its address to root alone, as an
-//! extended attribute of its top. Two releases talk here, so a change to the messages needs a new attribute beside the old.
+//! This file is the new mount's side, `succession` is the old one's, and `legacy` stands in for that with release 0.3.0.
 
+mod legacy;
 mod stack;
+mod succession;
 
 use std::io;
-use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-pub use stack::{Stack, is_dead, mount_over_dead};
-use tidewater_client::{Client, DirId, FileId, Name, Time};
+use legacy::Legacy;
+use rustix::fs::CWD;
+use rustix::io::Errno;
+use rustix::mount::{MoveMountFlags, OpenTreeFlags, UnmountFlags, move_mount, open_tree, unmount};
+pub use stack::Stack;
+pub use succession::{SUCCESSOR_XATTR, Succession};
+use tidewater_client::Client;
 use tidewater_protocol::{ClusterId, codec};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::dispatchers::Dispatchers;
-use crate::error::{Error, Result};
-use crate::fs::FileSystem;
-use crate::inodes::Place;
 use crate::mount::device_of;
-use crate::procfs::{Holders, Pid, has_kernel_locks, mounts_of};
+use crate::procfs::{has_kernel_locks, holders_of, mounts_of};
 
-pub const ADDRESS_XATTR: &str = "trusted.tidewater.generation-1";
+/// How often the unmount is tried. Jobs that come and go leave only short gaps. A guess.
+const TRY_EVERY: Duration = Duration::from_millis(10);
 
-/// Far above any message.
-const MAX_MESSAGE_BYTES: u64 = 1 << 20;
+/// How often the old mount and `/proc/locks` are asked meanwhile. A guess.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// How often a mount that has been replaced looks for those who are still in it. A guess: a look may read all of `/proc`.
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// How often a swap that waits says for what. That reads all of `/proc`. A guess.
+const REPORT_EVERY: Duration = Duration::from_secs(5);
 
-#[derive(Serialize, Deserialize)]
-enum Request {
-    /// Is answered with the addresses of the other generations, or with the reason for a refusal.
-    Join { cluster: ClusterId, address: String },
-    /// Is answered with [`Settled`], or with an errno.
-    Settle { thread: Pid, uid: u32, dir: DirId, name: Name },
-    /// Follows that, once the file has been renamed. Is answered with anything.
-    Moved { from: (DirId, Name), to: (DirId, Name), time: Time },
+const DIRECTORY_LOCKED: &str =
+    "a directory in it is locked, and the new mount would grant that lock again";
+
+/// The mount that is to be replaced.
+pub struct Predecessor {
+    client: Client,
+    directory: PathBuf,
+    device: String,
+    /// A copy of it that is in no tree. That keeps its process from exiting, and does not make `umount` say that it is busy.
+    copy: OwnedFd,
+    legacy: Option<Legacy>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-pub struct Settled {
-    /// Whether there was a draft at that place.
-    pub had_draft: bool,
-    /// The id by which the file may be moved although it is marked as an output that has not ended.
-    pub own_stream: Option<FileId>,
+/// Why a swap has to wait.
+enum Hindrance {
+    Jobs,
+    Other(String),
 }
 
-#[derive(Default)]
-pub struct Generations {
-    /// Nothing unless the mount is root's.
-    pub address: Option<String>,
-    others: Mutex<Vec<String>>,
-    /// Whether a later generation has joined.
-    has_successor: watch::Sender<bool>,
-    /// Whether that has been seen to cover this mount.
-    pub is_replaced: watch::Sender<bool>,
-    /// Whether a lookup has come from outside the mount's pid namespace, where it cannot see who is in it.
-    pub has_unseen_callers: AtomicBool,
+fn refusal(why: &str) -> io::Error {
+    io::Error::other(format!("it cannot be replaced, since {why}"))
 }
 
-impl Generations {
-    /// Only root can tell when a mount is deserted, so no other has a listener.
-    pub fn new(client: &Client) -> io::Result<(Generations, Option<UnixListener>)> {
+fn path_of(descriptor: &OwnedFd) -> PathBuf {
+    format!("/proc/self/fd/{}", descriptor.as_raw_fd()).into()
+}
+
+async fn attribute(client: &Client, mount: &OwnedFd, name: &'static str) -> io::Result<Vec<u8>> {
+    let mount = mount.try_clone()?;
+    let read = move || {
+        let mut value = [0; 256];
+        let len = rustix::fs::getxattr(path_of(&mount), name, &mut value)?;
+        Ok(value[..len].to_vec())
+    };
+    let answer = timeout(client.timeout(), client.env().blocking(read)).await;
+    answer.map_err(|_| refusal("it does not answer"))?
+}
+
+impl Predecessor {
+    /// The live mount at `directory`, unless it cannot be replaced.
+    pub async fn find(client: &Client, directory: &Path) -> io::Result<Predecessor> {
         if !rustix::process::geteuid().is_root() {
-            return Ok(Default::default());
+            return Err(refusal("only root can do that"));
         }
-        let address = format!(
-            "\0tidewater-mount-{:016x}{:016x}",
-            client.env().random(),
-            client.env().random()
-        );
-        let listener = UnixListener::bind(&address)?;
-        Ok((Generations { address: Some(address), ..Generations::default() }, Some(listener)))
+        let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+        let copy = open_tree(CWD, directory, flags)?;
+        let device = device_of(&path_of(&copy))?;
+        let legacy = match attribute(client, &copy, SUCCESSOR_XATTR).await {
+            Ok(answer) => require_alike(client, &answer).map(|()| None)?,
+            Err(error) if error.raw_os_error().is_none() => return Err(error),
+            Err(_) => Some(Legacy::join(client, &copy).await?),
+        };
+        if mounts_of("self")?
+            .iter()
+            .any(|it| it.point != directory && it.point.starts_with(directory))
+        {
+            return Err(refusal("something is mounted below it, and would be hidden"));
+        } else if has_kernel_locks(&device)? {
+            return Err(refusal(DIRECTORY_LOCKED));
+        }
+        Ok(Predecessor {
+            client: client.clone(),
+            directory: directory.into(),
+            device,
+            copy,
+            legacy,
+        })
     }
 
-    /// Joins the mount at `directory` and those beneath it, unless it cannot be replaced.
-    pub async fn join(&self, client: &Client, directory: &Path) -> io::Result<()> {
-        let refuse = |why: &str| io::Error::other(format!("it cannot be replaced, since {why}"));
-        let address = self.address.clone().ok_or_else(|| refuse("only root can do that"))?;
-        let at = directory.to_owned();
-        let look = move || {
-            let mut value = [0; 256];
-            let len = rustix::fs::getxattr(&at, ADDRESS_XATTR, &mut value).map_err(|_| {
-                refuse("root has no live mount of this release, or of a later one, there")
-            })?;
-            let (device, mounts) = (device_of(&at)?, mounts_of("self")?);
-            if mounts.iter().any(|it| it.point != at && it.point.starts_with(&at)) {
-                return Err(refuse("something is mounted below it, and would be hidden"));
-            } else if has_kernel_locks(&device)? {
-                return Err(refuse(
-                    "a directory in it is locked, and the new mount would grant that lock again",
-                ));
-            }
-            Ok(String::from_utf8_lossy(&value[..len]).into_owned())
+    /// Puts the `new` mount in its place, unless the `time` runs out or `stop` comes first. It then serves on.
+    ///
+    /// While `new` is open Linux says that this mount is busy, so an unmount cannot hit it if the old one stops meanwhile.
+    pub async fn swap(
+        &self,
+        new: OwnedFd,
+        time: Duration,
+        stop: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let own = device_of(&path_of(&new))?;
+        let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
+        move_mount(&new, "", CWD, &self.directory, flags).map_err(|error| {
+            refusal(&format!("Linux does not mount beneath it, as 6.5 and later can: {error}"))
+        })?;
+        let mut hindrance = Hindrance::Jobs;
+        let swapped = tokio::select! {
+            swapped = timeout(time, self.until_on_top(&own, &mut hindrance)) => swapped,
+            () = pin!(stop) => Ok(Err(refusal("this mount was told to stop"))),
         };
-        let top = client.env().blocking(look).await?;
-        let request = Request::Join { cluster: client.map().cluster, address };
-        let join = async |other: &str| {
-            let answer: Option<Result<Vec<String>, String>> =
-                timeout(client.timeout(), ask(other, &request)).await??;
-            answer.transpose().map_err(|why| refuse(&why))
-        };
-        let mut others =
-            join(&top).await?.ok_or_else(|| refuse("it is in another network namespace"))?;
-        for other in &others {
-            join(other).await?;
+        if device_of(&self.directory)? != own {
+            let why = self.describe(&hindrance, &own).await;
+            return swapped.unwrap_or_else(|_| Err(refusal(&format!("{why}. It serves on"))));
         }
-        others.push(top);
-        *self.others.lock() = others;
+        // By this the old mount learns that it has been replaced.
+        drop(timeout(LOOK_EVERY, attribute(&self.client, &self.copy, SUCCESSOR_XATTR)).await);
         Ok(())
     }
 
-    pub fn has_others(&self) -> bool {
-        !self.others.lock().is_empty()
-    }
-
-    /// Has the other generations settle the file at `place`, which the thread of user `uid` is about to rename or link.
-    pub async fn settle(
-        &self,
-        client: &Client,
-        (thread, uid): (Pid, u32),
-        place: &Place,
-    ) -> Result<Settled> {
-        let (others, mut all) = (self.others.lock().clone(), Settled::default());
-        let request = Request::Settle { thread, uid, dir: place.dir, name: place.name.clone() };
-        for other in others {
-            // Its own saves end at the timeout, and their error says more.
-            let answer =
-                timeout(2 * client.timeout(), ask::<Result<Settled, i32>>(&other, &request)).await;
-            match answer.map_err(io::Error::from).flatten().map_err(|_| Error::OUT_OF_REACH)? {
-                Some(settled) => {
-                    let Settled { had_draft, own_stream } = settled.map_err(Error)?;
-                    all = Settled {
-                        had_draft: all.had_draft || had_draft,
-                        own_stream: all.own_stream.or(own_stream),
-                    };
+    async fn until_on_top(&self, own: &str, hindrance: &mut Hindrance) -> io::Result<()> {
+        let mut report_at = Instant::now() + LOOK_EVERY;
+        loop {
+            *hindrance = Hindrance::Other("it does not answer".into());
+            let (found, look_at) = (self.look().await?, Instant::now() + LOOK_EVERY);
+            while Instant::now() < look_at {
+                match self.try_to_swap(own, found)? {
+                    Some(why) => *hindrance = why,
+                    None => return Ok(()),
                 }
-                None => self.others.lock().retain(|it| *it != other),
+                sleep(TRY_EVERY).await;
+            }
+            if Instant::now() >= report_at {
+                let why = self.describe(hindrance, own).await;
+                tracing::warn!("waiting to replace the mount, since {why}");
+                report_at = Instant::now() + REPORT_EVERY;
             }
         }
-        Ok(all)
     }
 
-    /// Has their drafts go along with a file that has been renamed at `time`. One that does not hear of it takes the rename for
-    /// another machine's, and its writer is told if that costs a save.
-    pub async fn announce_move(&self, client: &Client, (from, to): (&Place, &Place), time: Time) {
-        let [from, to] = [from, to].map(|it| (it.dir, it.name.clone()));
-        let (others, request) = (self.others.lock().clone(), Request::Moved { from, to, time });
-        for other in others {
-            drop(timeout(client.timeout(), ask::<bool>(&other, &request)).await);
-        }
-    }
-}
-
-/// Nothing if that generation has ended. It has then left what it could not save to the cluster's marks, and to the spool's.
-async fn ask<T: DeserializeOwned>(address: &str, request: &Request) -> io::Result<Option<T>> {
-    let exchange = async {
-        let mut stream = UnixStream::connect(address).await?;
-        // Anybody can take the address once it is free.
-        if stream.peer_cred()?.uid() != 0 {
-            return Err(io::ErrorKind::ConnectionRefused.into());
-        }
-        send(&mut stream, request).await?;
-        receive(&mut stream).await
-    };
-    use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
-    match exchange.await {
-        Err(error)
-            if matches!(
-                error.kind(),
-                ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof
-            ) =>
+    /// A reason to wait that takes some time to find. A mount that has crashed is taken away at once, whoever is in it.
+    async fn look(&self) -> io::Result<Option<&'static str>> {
+        let name = if self.legacy.is_some() { legacy::ADDRESS_XATTR } else { SUCCESSOR_XATTR };
+        if let Err(error) = attribute(&self.client, &self.copy, name).await
+            && matches!(Errno::from_io_error(&error), Some(Errno::NOTCONN | Errno::CONNABORTED))
         {
-            Ok(None)
+            stack::detach_if_on_top(&self.directory, &self.device)?;
+            return Ok(None);
         }
-        answer => answer.map(Some),
-    }
-}
-
-async fn send(stream: &mut UnixStream, message: &impl Serialize) -> io::Result<()> {
-    stream.write_all(&codec::encode(message)).await?;
-    stream.shutdown().await
-}
-
-async fn receive<T: DeserializeOwned>(stream: &mut UnixStream) -> io::Result<T> {
-    let mut bytes = Vec::new();
-    if stream.take(MAX_MESSAGE_BYTES).read_to_end(&mut bytes).await? == 0 {
-        return Err(io::ErrorKind::UnexpectedEof.into());
-    }
-    codec::decode(&bytes).map_err(|error| io::Error::other(error.to_string()))
-}
-
-/// Answers the other generations.
-pub async fn listen(
-    fs: Arc<FileSystem>,
-    listener: Option<UnixListener>,
-    dispatchers: Arc<Dispatchers>,
-) {
-    let Some(listener) = listener else { return };
-    loop {
-        let Ok((stream, _)) = listener.accept().await else {
-            sleep(LOOK_EVERY).await;
-            continue;
-        };
-        if stream.peer_cred().is_ok_and(|it| it.uid() == 0) {
-            let answering = answer(fs.clone(), stream, dispatchers.clone());
-            fs.client.env().spawn(async move { drop(answering.await) });
+        if let Some(legacy) = &self.legacy
+            && legacy.has_living_elder().await
+        {
+            return Ok(Some("a mount that it has replaced still serves"));
         }
+        Ok(has_kernel_locks(&self.device)?.then_some(DIRECTORY_LOCKED))
     }
-}
 
-async fn answer(
-    fs: Arc<FileSystem>,
-    mut stream: UnixStream,
-    dispatchers: Arc<Dispatchers>,
-) -> io::Result<()> {
-    match receive(&mut stream).await? {
-        Request::Join { cluster, address } => {
-            let answer = if cluster != fs.client.map().cluster {
-                Err("it is a mount of another cluster".to_owned())
-            } else if fs.draft_table.locks.are_local {
-                Err("its locks are local, and the new mount would grant them again".to_owned())
+    /// Nothing once the mount of the device `own` is on top.
+    fn try_to_swap(&self, own: &str, found: Option<&str>) -> io::Result<Option<Hindrance>> {
+        let (mounts, top) = (mounts_of("self")?, device_of(&self.directory)?);
+        if top == own {
+            return Ok(None);
+        }
+        let new: Vec<_> = mounts.iter().filter(|it| it.device == own).map(|it| &it.id).collect();
+        let (covering, binds): (Vec<_>, Vec<_>) = mounts
+            .iter()
+            .filter(|it| it.device == self.device)
+            .partition(|it| new.contains(&&it.parent));
+        if top != self.device || covering.is_empty() {
+            // The old one may have stopped since the table was read.
+            let is_done = device_of(&self.directory)? == own;
+            return if is_done {
+                Ok(None)
             } else {
-                let mut others = fs.generations.others.lock();
-                let earlier = others.clone();
-                others.push(address);
-                fs.generations.has_successor.send_replace(true);
-                Ok(earlier)
+                Err(refusal("another mount has come in between"))
             };
-            send(&mut stream, &answer).await
         }
-        Request::Settle { thread, uid, dir, name } => {
-            // The release of a job's output may be on its way.
-            dispatchers.until_dispatched().await;
-            let settled = fs.settle_for_other((thread, uid), &Place { dir, name }).await;
-            send(&mut stream, &settled.map_err(|it| it.0)).await
+        // A job in a bind mount does not make the mount busy, and reaches the new one by the other path.
+        let bound = binds.first().map(|it| format!("it is also mounted at {}", it.point.display()));
+        if let Some(why) = bound.or(found.map(str::to_owned)) {
+            return Ok(Some(Hindrance::Other(why)));
         }
-        Request::Moved { from, to, time } => {
-            let [from, to] = [from, to].map(|(dir, name)| Place { dir, name });
-            fs.follow_others_move((&from, &to), time).await;
-            send(&mut stream, &true).await
+        let unmounted = match self.legacy {
+            Some(_) => legacy::unmount_if_idle(&self.directory),
+            None => unmount(&self.directory, UnmountFlags::empty()),
+        };
+        match unmounted {
+            Ok(()) | Err(Errno::BUSY | Errno::AGAIN) => {
+                Ok((device_of(&self.directory)? != own).then_some(Hindrance::Jobs))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn describe(&self, hindrance: &Hindrance, own: &str) -> String {
+        if let Hindrance::Other(why) = hindrance {
+            return why.clone();
+        }
+        let (old, own) = (self.device.clone(), own.to_owned());
+        let search = self.client.env().blocking(move || holders_of(&old, &own));
+        match timeout(REPORT_EVERY, search).await.unwrap_or_default() {
+            holders if holders.is_empty() => "it is in use".into(),
+            holders => format!("it is in use by {}", holders.join(", ")),
         }
     }
 }
 
-/// Returns once the mount of `device` has been replaced, and nothing is left in it.
-///
-/// Linux cannot be asked: it would say so only by unmounting, which the mount on top forbids. A hold can move from one
-/// process to another during a look, so it takes two in a row, and no request in between.
-pub async fn until_deserted(fs: &FileSystem, device: &str, dispatchers: &Dispatchers) {
-    let generations = &fs.generations;
-    _ = generations.has_successor.subscribe().wait_for(|&it| it).await;
-    let (holders, mut deserted_at) = (Arc::new(Holders::new(device)), None);
-    loop {
-        sleep(LOOK_EVERY).await;
-        let (requests, own) = (dispatchers.count(), holders.clone());
-        let is_in_use = fs.is_in_use() || generations.has_unseen_callers.load(SeqCst);
-        let look = move || (own.is_covered(), is_in_use || own.are_any());
-        let (is_covered, is_held) = fs.client.env().blocking(look).await;
-        if is_covered {
-            generations.is_replaced.send_replace(true);
+/// Judges the old mount's `answer`. A container may go on in that mount after the swap, with the locks that it has.
+fn require_alike(client: &Client, answer: &[u8]) -> io::Result<()> {
+    match codec::decode::<(ClusterId, bool)>(answer).map_err(|it| refusal(&it.to_string()))? {
+        (cluster, _) if cluster != client.map().cluster => {
+            Err(refusal("it is a mount of another cluster"))
         }
-        let is_deserted = is_covered && !is_held && dispatchers.count() == requests;
-        if is_deserted && deserted_at == Some(requests) {
-            return;
-        }
-        deserted_at = is_deserted.then_some(requests);
+        (_, true) => Err(refusal("its locks are local, and the new mount would grant them again")),
+        (_, false) => Ok(()),
     }
 }

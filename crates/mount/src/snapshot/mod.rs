@@ -19,7 +19,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{MountOption, Session, SessionUnmounter};
+use fuser::MountOption;
 use tidewater_client::{Client, Snapshot};
 use tidewater_net::Task;
 use tokio::runtime::Handle as Runtime;
@@ -30,9 +30,8 @@ use self::gate::Gate;
 pub use self::inodes::{SNAPSHOTS, is_in_snapshots};
 pub use self::tree::{Checker, Tree};
 use crate::guard::Guard;
-use crate::mount::{
-    GRACE, Options, clear_dead_mount, device_of, require_outside, widen_read_ahead,
-};
+use crate::mount::{GRACE, Options, require_outside, widen_read_ahead};
+use crate::replacement::Stack;
 use crate::trim::Kernel;
 
 /// How often idle files are closed, and the inodes counted. A guess.
@@ -45,7 +44,7 @@ const MAX_NEW_INODES: usize = 400_000;
 pub struct SnapshotMount {
     tree: Arc<Tree>,
     kernel: Arc<Kernel>,
-    unmounter: SessionUnmounter,
+    stack: Arc<Stack>,
     session: Task<io::Result<()>>,
     _guard: Option<Guard>,
 }
@@ -58,8 +57,8 @@ impl SnapshotMount {
         directory: &Path,
         options: Options,
     ) -> io::Result<SnapshotMount> {
-        clear_dead_mount(directory)?;
-        let (env, directory) = (client.env().clone(), directory.canonicalize()?);
+        let (env, stack) = (client.env().clone(), Arc::new(Stack::at(directory)?));
+        let directory = stack.directory.clone();
         client.disk_cache().map_or(Ok(()), |cache| require_outside(cache, &directory))?;
         // With one user's credential all callers act as that user, which the kernel cannot check.
         let kernel_checks = options.speaks_for_anyone();
@@ -74,10 +73,10 @@ impl SnapshotMount {
         let tree = Arc::new(tree);
         let (fuse, at) = (
             Fuse { tree: tree.clone(), runtime: Runtime::current(), draft_table: None },
-            directory.clone(),
+            stack.clone(),
         );
-        let mut session = env.blocking(move || Session::new(fuse, at, &config)).await?;
-        let device = device_of(&directory)?;
+        let session = env.blocking(move || at.mount(fuse, config)).await?;
+        let device = stack.device();
         let kernel = Kernel { notifier: session.notifier(), directory, procfs: Arc::default() };
         let device = kernel.procfs.device.get_or_init(|| device);
         if let Err(error) = widen_read_ahead(device) {
@@ -87,26 +86,25 @@ impl SnapshotMount {
             tree,
             _guard: Guard::start(device, session.as_fd(), Arc::default()).ok(),
             kernel: Arc::new(kernel),
-            unmounter: session.unmount_callable(),
+            stack,
             session: env.blocking(move || session.run()),
         })
     }
 
     /// Serves until someone unmounts it, or until `stop`, and then unmounts it.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let SnapshotMount { tree, kernel, mut unmounter, mut session, _guard } = self;
-        tokio::select! {
-            ended = &mut session => return ended,
-            () = tidy(tree.clone(), kernel.clone()) => {}
-            () = stop => {}
-        }
-        // Unmounting goes by path, and after `umount -l` another mount may have taken that.
-        let unmount = move || match device_of(&kernel.directory) {
-            Ok(found) if kernel.procfs.device.get() == Some(&found) => unmounter.unmount(),
-            _ => Ok(()),
+        let SnapshotMount { tree, kernel, stack, mut session, _guard } = self;
+        let (env, own) = (tree.client.env(), stack.clone());
+        let ended = tokio::select! {
+            ended = &mut session => ended,
+            () = tidy(tree.clone(), kernel) => Ok(()),
+            () = stop => {
+                env.blocking(move || own.unmount()).await?;
+                timeout(GRACE, session).await.unwrap_or(Ok(()))
+            }
         };
-        tree.client.env().blocking(unmount).await?;
-        timeout(GRACE, session).await.unwrap_or(Ok(()))
+        drop(timeout(GRACE, env.blocking(move || stack.clear())).await);
+        ended
     }
 }
 
