@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewater_client::{Client, Error, Version};
 use tidewater_protocol::write::StreamEnd;
 
-use super::table::Loss;
+use super::intents::Loss;
 use super::{Draft, Work};
 use crate::inodes::Place;
 
@@ -25,7 +25,7 @@ impl Draft {
             (outline.client.clone(), outline.version(), outline.overwrites())
         };
         if self.is_log() {
-            return self.draft_table.note_outdated(place, own, Loss::Unheard);
+            return self.draft_table.note_lost(&place, own, Loss::Unheard);
         }
         self.draft_table.note_cut_short(place.clone());
         // A file that the stream has failed to replace, or has saved nothing to, is as whole as it was.
@@ -48,7 +48,7 @@ impl Draft {
     }
 }
 
-async fn mark(client: Client, place: Place, prefix: Version) {
+pub(super) async fn mark(client: Client, place: Place, prefix: Version) {
     while let Err(Error::Refused(_) | Error::OutcomeUnknown(_)) =
         client.end_stream(&place, prefix, StreamEnd::CutShort).await
     {

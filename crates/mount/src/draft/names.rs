@@ -234,9 +234,10 @@ impl Frozen<'_> {
         outcome
     }
 
-    /// Has a log's note say what is known of its name now.
+    /// Has a log's note, or an intent, say what is known of its name now.
     pub async fn renew_note(&mut self) {
         self.draft.note_ahead(&mut self.work).await;
+        Box::pin(self.draft.declare_intent(&mut self.work)).await;
     }
 
     /// Goes along with its file. In doubt it goes too, since the old name holds no file now.

@@ -45,7 +45,7 @@ pub struct Unsaved {
 }
 
 impl Unsaved {
-    fn new(from: u64, only_appends: bool) -> Unsaved {
+    pub fn new(from: u64, only_appends: bool) -> Unsaved {
         Unsaved { from, only_appends, overwrites: false, may_yield: false }
     }
 

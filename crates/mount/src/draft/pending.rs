@@ -4,8 +4,12 @@
 //! spool makes a draft of the two. The note is a write-ahead log: no request is sent until the note has it, and the
 //! next mount first asks what became of that. So the bytes are saved exactly once, wherever a mount dies.
 //!
+//! A write at a stream's end is in the note before it is answered, by a `postscript`, since a job's exit hears of no failed close.
+//!
 //! The note is synced only once a save has failed. Until then a power cut ends the writer too, before its close returns.
 
+use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,10 +21,11 @@ use tidewater_protocol::{Access, ClusterId};
 
 use super::backing::Lacking;
 use super::outline::Unsaved;
+use super::postscript::Postscript;
 use super::route::Route;
 use super::save::{Attempt, Unsettled};
-use super::spool::{Outlives, Spool};
-use super::sums::{Sums, unseal};
+use super::spool::{FIRST_BYTES, Outlives, Spool};
+use super::sums::{Sums, unseal_with};
 use super::{Base, Draft, DraftTable, Origin, Outline, Output, Work};
 use crate::caller::Caller;
 use crate::error::Error;
@@ -102,20 +107,32 @@ impl Note {
         }
     }
 
-    /// Fails with the reason, unless this release can read it and a spool of `len` bytes has all that it names.
-    fn read(bytes: &[u8], len: u64) -> Result<(Note, Option<Sums>), String> {
+    /// Fails with the reason, unless this release can read it and a spool's `file` of `len` bytes has all that it names.
+    fn read(bytes: &[u8], file: &File, len: u64) -> Result<(Note, Option<Sums>), String> {
         // A note begins with its format, which is one byte so far.
         let note = match bytes.first().map(|&it| u32::from(it)) {
-            Some(FORMAT) | None => unseal(bytes),
-            Some(OLD_FORMAT) => unseal(bytes).map(|(old, sums)| (Note::convert(old), sums)),
+            Some(FORMAT) | None => unseal_with(bytes),
+            Some(OLD_FORMAT) => {
+                unseal_with(bytes).map(|(old, sums, end)| (Note::convert(old), sums, end))
+            }
             Some(format) => return Err(format!("its note has format {format}")),
         };
-        let is_whole = |(Note { spooled, lacking, .. }, _): &(Note, _)| {
+        let is_whole = |(Note { spooled, lacking, .. }, ..): &(Note, _, _)| {
             lacking.fits(spooled)
                 && spooled.end.checked_sub(spooled.start).is_some_and(|it| it <= len)
         };
         match note.filter(is_whole) {
-            Some(note) if note.0.refused.is_empty() => Ok(note),
+            Some((mut note, mut sums, postscript)) if note.refused.is_empty() => {
+                let Range { start, end } = note.spooled;
+                if let Some((sums, added)) = sums.as_mut().zip(postscript.verify(file, end - start))
+                {
+                    sums.merge(added);
+                    note.spooled.end = start + postscript.end;
+                    note.unsaved =
+                        Some(Unsaved::new(end, postscript.only_appends).and(note.unsaved));
+                }
+                Ok((note, sums))
+            }
             Some(_) => {
                 Err("it has refused lines, which the release that left it must take out".into())
             }
@@ -128,11 +145,7 @@ impl Draft {
     /// Has its bytes outlive the mount if it is a stream that waits.
     pub(super) async fn keep_pending(&self, work: &mut Work) {
         let kept = match self.place().filter(|_| self.is_pending(work)) {
-            Some(place) => {
-                let note = self.note(work, place);
-                note.lacking.set_kept(true);
-                work.body.spool.keep_note(Arc::new(note), Outlives::APowerCut).await
-            }
+            Some(place) => self.keep_note(work, place).await,
             None => work.body.spool.drop_note().await,
         };
         if let Err(error) = kept {
@@ -147,8 +160,52 @@ impl Draft {
         }
     }
 
+    async fn keep_note(&self, work: &mut Work, place: Place) -> io::Result<()> {
+        let note = self.note(work, place);
+        note.lacking.set_kept(true);
+        work.body.spool.keep_note(Arc::new(note), Outlives::APowerCut).await
+    }
+
+    /// Comes before a write at a log's end. Lines that have to wait are refused unless the spool has room for their note.
+    pub(super) async fn require_note(&self, work: &mut Work) -> Result<(), Error> {
+        let is_needed = self.is_pending(work) && work.body.spool.postscript().is_none();
+        let Some(place) = self.place().filter(|_| is_needed) else { return Ok(()) };
+        match self.keep_note(work, place).await {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Has the note cover the `bytes` that have just been written at a stream's end, when it had the postscript `last`.
+    ///
+    /// Only an intent covers a stream that outgrows its first bytes between two saves, since that is sent from memory. The
+    /// same goes for one that is written under a lock: the next mount could save it after another holder's changes.
+    pub(super) async fn note_write(
+        &self,
+        work: &mut Work,
+        last: Option<(Postscript, u64)>,
+        bytes: &[u8],
+        is_append: bool,
+    ) {
+        let is_short = self.size() - work.body.kept <= FIRST_BYTES;
+        let is_wanted = self.is_pending(work)
+            || (is_short && !work.has_failed_note && work.guards.all().is_empty());
+        let Some(place) = self.place().filter(|_| is_wanted && self.is_stream()) else { return };
+        work.has_failed_note = match last.filter(|_| !work.has_private_note) {
+            Some(last) if work.body.spool.extend_note(last, bytes, is_append).await.is_ok() => {
+                false
+            }
+            _ if work.has_failed_note => true,
+            _ => {
+                let note = self.note(work, place);
+                work.has_private_note = false;
+                !self.try_to_note(work, note).await
+            }
+        };
+    }
+
     /// Replaces a note that keeps a full spool from freeing its spare bytes. The new one may fit only after that.
-    pub(super) async fn note_anew(&self, work: &mut Work) -> std::io::Result<()> {
+    pub(super) async fn note_anew(&self, work: &mut Work) -> io::Result<()> {
         self.renew_note(work).await?;
         if work.body.spool.note_outlives().is_none() {
             self.keep_pending(work).await;
@@ -174,11 +231,7 @@ impl Draft {
 
     /// A truncation has cut off the `old` spool. Its note is replaced before it goes, so that the next mount finds
     /// either its lines or the truncation, and never both.
-    pub(super) async fn take_note_from(
-        &self,
-        work: &mut Work,
-        old: &mut Spool,
-    ) -> std::io::Result<()> {
+    pub(super) async fn take_note_from(&self, work: &mut Work, old: &mut Spool) -> io::Result<()> {
         if let Some(place) = self.place().filter(|_| old.note_outlives().is_some()) {
             let (same, note) = (self.note(work, place.clone()), self.note(work, place));
             if old.keep_note(Arc::new(same), Outlives::TheMount).await.is_ok() {
@@ -189,12 +242,12 @@ impl Draft {
     }
 
     /// Leaves a note of the draft as it is now, or none.
-    pub(super) async fn renew_note(&self, work: &mut Work) -> std::io::Result<()> {
+    pub(super) async fn renew_note(&self, work: &mut Work) -> io::Result<()> {
         let note = self.place_to_note(work).map(|place| self.note(work, place));
         self.replace_note(work, note).await
     }
 
-    async fn replace_note(&self, work: &mut Work, note: Option<Note>) -> std::io::Result<()> {
+    async fn replace_note(&self, work: &mut Work, note: Option<Note>) -> io::Result<()> {
         if let Some(note) = note
             && self.try_to_note(work, note).await
         {
@@ -288,8 +341,8 @@ impl DraftTable {
     /// Takes up the logs that earlier mounts have left in the spool. They are saved like any other.
     pub async fn take_up_logs(self: &Arc<DraftTable>) {
         let identity = self.identity();
-        let read = move |note: &[u8], len: u64| {
-            Note::read(note, len).map(|note| (note.0.left_by == identity).then_some(note))
+        let read = move |note: &[u8], file: &File, len: u64| {
+            Note::read(note, file, len).map(|note| (note.0.left_by == identity).then_some(note))
         };
         for (note, spool) in self.room.take_left(read).await {
             self.take_up(note, spool).await;

@@ -41,6 +41,12 @@ pub struct Prefixes {
     writing: Arc<tokio::sync::Mutex<()>>,
 }
 
+/// How the names end of the spool's files about `place`. It is the same for all of a user's mounts of a cluster.
+pub(super) fn name_of(client: &Client, place: &Place) -> String {
+    let owner = (client.map().cluster, rustix::process::geteuid().as_raw());
+    blake3::hash(&codec::encode(&(owner, place.dir, &place.name))).to_hex()[..32].to_owned()
+}
+
 impl Prefixes {
     pub fn new(client: Client, directory: PathBuf) -> Prefixes {
         Prefixes { client, directory, unwritten: Mutex::default(), writing: Arc::default() }
@@ -104,9 +110,7 @@ impl Prefixes {
     }
 
     fn path(&self, place: &Place) -> PathBuf {
-        let owner = (self.client.map().cluster, rustix::process::geteuid().as_raw());
-        let hash = blake3::hash(&codec::encode(&(owner, place.dir, &place.name)));
-        self.directory.join(format!("{MARK_PREFIX}{}", &hash.to_hex()[..32]))
+        self.directory.join(format!("{MARK_PREFIX}{}", name_of(&self.client, place)))
     }
 
     fn read(&self, place: &Place) -> Option<Mark> {

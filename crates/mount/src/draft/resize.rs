@@ -42,6 +42,7 @@ impl Draft {
             self.set_size(caller, &mut work, size).await?;
             if shrinks && work.body.spool.note_outlives().is_some() {
                 Box::pin(self.renew_note(&mut work)).await?;
+                Box::pin(self.declare_intent(&mut work)).await;
             }
             return Ok(());
         }
@@ -51,6 +52,7 @@ impl Draft {
             if !self.is_dirty() {
                 work.fate.note_save(Ok(()));
             }
+            Box::pin(self.declare_intent(&mut work)).await;
             return saved;
         }
         work.undo.take().map_or(Err(Error::CONFLICT), |_| saved)
@@ -139,11 +141,15 @@ impl Draft {
             work.upload.resized(size);
             // Those zeros are right now. And the kernel could not drop a changed page before this call has returned.
             self.readers.lock().keep_zeros_from(old);
+            if size == 0 {
+                work.output.forget_refusals();
+            }
             let (is_log, mut outline) = (self.is_log(), self.outline.lock());
             outline.note_hole(size, is_log);
             work.output.has_emptied_marked |= size == 0 && outline.was_cut_short;
             outline.modified(caller, size.min(old), size, false);
         }
+        Box::pin(self.declare_intent(work)).await;
         Ok(())
     }
 

@@ -12,8 +12,8 @@ use tokio::sync::MutexGuard;
 
 use super::body::Base;
 use super::fate::LINKED;
+use super::intents::Loss;
 use super::merge::Carrying;
-use super::table::Loss;
 use super::upload::Sending;
 use super::{Draft, Origin, Work};
 use crate::close::{Decision, FailedClose};
@@ -104,8 +104,8 @@ impl Draft {
         if let Some(place) =
             self.place().filter(|_| !is_told || seen.is_some_and(|it| it.size == 0))
         {
-            self.draft_table.note_outdated(
-                place,
+            self.draft_table.note_lost(
+                &place,
                 seen,
                 if is_told { Loss::Told } else { Loss::Unheard },
             );
@@ -299,6 +299,7 @@ impl Draft {
 
     async fn try_to_save(&self, work: &mut Work) -> Result<()> {
         self.note_ahead(work).await;
+        Box::pin(self.declare_intent(work)).await;
         self.settle(work).await?;
         work.require_sound()?;
         work.fate.refused_write().map_or(Ok(()), |write| Err(write.error))?;
@@ -557,6 +558,10 @@ impl Draft {
         self.outline.lock().is_left = false;
         let why = work.fate.end().or(work.fate.last_failure()).unwrap_or(Error::WRITER_KILLED);
         if self.is_dirty() && is_in_use {
+            if self.draft_table.outages.is_cut_off() {
+                // The mount is ending under its writers, who may exit without hearing of that.
+                work.intent = None;
+            }
             work.upload.drain_if_short(self, &mut work.body).await;
             self.set_aside(work, why).await;
         } else if let Some(place) = self.place().filter(|_| !self.is_dirty()) {
@@ -564,6 +569,7 @@ impl Draft {
             self.draft_table.inodes.lock().retire(self.ino, place, stat);
         }
         work.fate.note_finished();
+        Box::pin(self.declare_intent(work)).await;
         work.anchor = None;
         self.writers.lock().forget_mappers();
         work.demand.clear();

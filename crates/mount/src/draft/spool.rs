@@ -28,14 +28,15 @@ use tidewater_net::Task;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::held::{Held, common, range_of, within};
-use super::sums::{Sums, seal};
+use super::postscript::{Marker, Postscript};
+use super::sums::{Sums, seal_with};
 use super::waiting::{Waiting, note_of};
 
 /// How many threads may wait for the spool's disk. A guess, well below the number that the runtime allows.
 const MAX_THREADS: usize = 64;
 
 /// The first so many bytes of a draft stay in memory, up to a sum for all of a mount's drafts.
-const FIRST_BYTES: u64 = 4 << 20;
+pub const FIRST_BYTES: u64 = 4 << 20;
 const MEMORY_BYTES: usize = 128 << 20;
 
 /// The memory for later bytes that are being sent or copied: twice what a client has on its way to disks.
@@ -98,6 +99,8 @@ pub struct Room {
     /// The logs that have been reported for their notes.
     unreadable: Mutex<HashSet<PathBuf>>,
     pub(super) waiting: Waiting,
+    /// Begins each postscript. It is random, so that no file's name can pass for one.
+    marker: Marker,
 }
 
 impl Room {
@@ -107,6 +110,7 @@ impl Room {
         let buffers = BufferPool::new(POOLED_BYTES);
         let waiting = Waiting::new(env.clone(), directory.clone());
         Room {
+            marker: env.random().to_le_bytes(),
             env,
             directory,
             memory,
@@ -144,10 +148,10 @@ impl Room {
     }
 
     /// The spools that mounts of this user have left with a note, if `read` makes something of that and of their
-    /// length. A living mount has its own locked. One that cannot be read is reported once, and stays for a mount that can.
+    /// file and length. A living mount has its own locked. One that cannot be read is reported once, and stays for a mount that can.
     pub async fn take_left<T: Send + 'static>(
         self: &Arc<Room>,
-        read: impl Fn(&[u8], u64) -> Result<Option<(T, Option<Sums>)>, String> + Send + 'static,
+        read: impl Fn(&[u8], &File, u64) -> Result<Option<(T, Option<Sums>)>, String> + Send + 'static,
     ) -> Vec<(T, Spool)> {
         let room = self.clone();
         let take = move |path: PathBuf| {
@@ -171,7 +175,7 @@ impl Room {
                     tracing::warn!(%kept, why, "a mount has left a log that this one cannot save");
                 }
             };
-            let (value, sums) = read(&note, len).inspect_err(report).ok()??;
+            let (value, sums) = read(&note, &file, len).inspect_err(report).ok()??;
             let spool = Spool::of_file(room.clone(), file, len, sums);
             let name = Name {
                 env: room.env.clone(),
@@ -181,6 +185,8 @@ impl Room {
                 note: Vec::new(),
                 sealed: None,
                 len,
+                postscript: None,
+                is_whole: true,
                 is_left: true,
             };
             Some((value, Spool { name: Some(name), ..spool }))
@@ -236,6 +242,10 @@ struct Name {
     sealed: Option<(Sums, Sealer)>,
     /// The length that the note counts on. The file is not made shorter than that.
     len: u64,
+    /// That of the note in the directory, with its position there, while nothing that it covers has changed.
+    postscript: Option<(Postscript, u64)>,
+    /// Whether the note covers every write and every change of length.
+    is_whole: bool,
     /// Whether no draft answers for it. It then stays when it is dropped.
     is_left: bool,
 }
@@ -243,6 +253,12 @@ struct Name {
 type Sealer = Box<dyn Fn(&Sums) -> Vec<u8> + Send + Sync>;
 
 impl Name {
+    /// Comes before the bytes change, from that `offset` on.
+    fn note_change(&mut self, offset: u64) {
+        self.is_whole = false;
+        self.postscript.take_if(|(it, _)| offset < it.end);
+    }
+
     fn remove(&mut self) -> Option<Task<()>> {
         let (path, file, note) = (self.path.clone(), self.file.take(), self.sealed.take());
         let remove = move || {
@@ -396,6 +412,7 @@ impl Spool {
             self.settle_copies(0).await;
             self.spare.remove(range.clone());
         }
+        self.name.iter_mut().for_each(|it| it.note_change(offset));
         self.unseal(range.clone()).await;
         let mut rest = RangeSet::from([range.clone()]);
         self.held.parts(range.clone()).for_each(|(at, part)| rest.remove(range_of(at, &part)));
@@ -504,11 +521,15 @@ impl Spool {
     pub async fn resize(&mut self, size: u64) -> io::Result<()> {
         self.settle_copies(0).await;
         self.split_sums(&(size..size)).await;
+        self.name.iter_mut().for_each(|it| it.note_change(size));
         if size > self.len || self.file.is_some() {
             let (file, len) = (self.file().await?, size.max(self.noted_len()));
             self.room.run(move || file.set_len(len)).await?;
         }
         self.len = size;
+        // The taking back of a refused write leaves what the note has.
+        let is_noted = self.postscript().is_some();
+        self.name.iter_mut().for_each(|it| it.is_whole = is_noted);
         self.held.truncate(size);
         self.sums.remove(size..u64::MAX);
         self.forget(size..u64::MAX);
@@ -603,13 +624,25 @@ impl Spool {
 
     /// Moves all that is in memory to its `file`, and gives that its whole length.
     async fn spill(&mut self, file: Arc<File>) -> io::Result<()> {
+        self.spill_and(file, || Ok(())).await
+    }
+
+    /// The same, and `then` more on the same thread.
+    async fn spill_and(
+        &mut self,
+        file: Arc<File>,
+        then: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
         self.settle_copies(0).await;
         let (parts, len): (Vec<_>, _) =
             (self.held.parts(0..self.len).collect(), self.len.max(self.noted_len()));
         let is_short = self.ranges().last().map_or(0, |it| it.end) < len;
         let write = move || {
             let sums = write_all(&file, parts.iter().map(|(at, part)| (*at, part)))?;
-            if is_short { file.set_len(len).map(|()| sums) } else { Ok(sums) }
+            if is_short {
+                file.set_len(len)?;
+            }
+            then().map(|()| sums)
         };
         self.sums.merge(self.room.run(write).await?);
         (self.filed, self.held) = (self.ranges(), Held::default());
@@ -656,7 +689,8 @@ impl Spool {
         let file = self.file().await?;
         self.spill(file.clone()).await?;
         self.settle_removals().await;
-        let sealer: Sealer = Box::new(move |sums| seal(&*note, sums));
+        let blank = Postscript::blank(self.room.marker, self.len);
+        let sealer: Sealer = Box::new(move |sums| seal_with(&*note, sums, blank.encode()));
         let note = sealer(&self.sums);
         if self.name.is_none() {
             file.try_lock()?;
@@ -669,11 +703,13 @@ impl Spool {
                 note: Vec::new(),
                 sealed: None,
                 len: 0,
+                postscript: None,
+                is_whole: false,
                 is_left: false,
             });
         }
         let name = self.name.as_mut().expect("it has just been named");
-        if outlives == Outlives::TheMount && name.note == note {
+        if outlives == Outlives::TheMount && name.note == note && name.is_whole {
             return Ok(());
         }
         let is_brief = name.outlives.max(Some(outlives)) == Some(Outlives::TheMount);
@@ -686,9 +722,43 @@ impl Spool {
         let write = move || write_note(&path, &file, &note, outlives).map(|()| note);
         name.note = self.room.run(write).await?;
         name.sealed = Some((self.sums.clone(), sealer));
+        (name.postscript, name.is_whole) =
+            (blank.position_in(&name.note).map(|at| (blank, at)), true);
         self.set_noted_len(self.len).await;
         self.punch_holes().await;
         Ok(())
+    }
+
+    /// The note's postscript, if that covers all the bytes and so can take those of a write at their end.
+    pub fn postscript(&self) -> Option<(Postscript, u64)> {
+        self.name.as_ref()?.postscript.filter(|(it, _)| it.end == self.len)
+    }
+
+    /// Has the note cover the `bytes` that have been written since it had the postscript `last`. That takes no new room.
+    pub async fn extend_note(
+        &mut self,
+        (last, position): (Postscript, u64),
+        bytes: &[u8],
+        is_append: bool,
+    ) -> io::Result<()> {
+        let (file, next) = (self.file().await?, last.and(bytes, is_append));
+        let name = self
+            .name
+            .as_mut()
+            .filter(|it| it.postscript == Some((last, position)) && next.end == self.len);
+        let name = name.ok_or(io::ErrorKind::NotFound)?;
+        let path = name.path.with_extension(NOTE);
+        name.len = name.len.max(next.end);
+        self.spill_and(file, move || next.write(&path, position, last)).await?;
+        self.name
+            .iter_mut()
+            .for_each(|it| (it.postscript, it.is_whole) = (Some((next, position)), true));
+        Ok(())
+    }
+
+    /// Whether the next mount would find all of its bytes.
+    pub fn is_all_noted(&self) -> bool {
+        self.name.as_ref().is_some_and(|it| it.is_whole)
     }
 
     fn noted_len(&self) -> u64 {
@@ -746,7 +816,7 @@ impl Spool {
             _ => Ok(()),
         };
         self.room.run(remove).await?;
-        (name.outlives, name.sealed) = (None, None);
+        (name.outlives, name.sealed, name.postscript, name.is_whole) = (None, None, None, false);
         self.set_noted_len(0).await;
         self.punch_holes().await;
         Ok(())

@@ -15,6 +15,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::codec::{self, Added};
 
+use super::postscript::{Encoded, Postscript};
+
 /// No piece crosses a multiple of this. A short read checks its whole piece, and a TiB takes 4 million pieces. A guess.
 const MAX_PIECE_BYTES: u64 = 256 << 10;
 
@@ -34,6 +36,13 @@ enum Sum {
 pub struct Piece {
     pub range: Range<u64>,
     sum: Sum,
+}
+
+/// The checksum of the bytes that have `crc`, with more `bytes` after them.
+pub fn continue_crc(crc: u32, bytes: &[u8]) -> u32 {
+    let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, (!crc).into());
+    digest.update(bytes);
+    digest.finalize() as u32
 }
 
 impl Piece {
@@ -86,10 +95,7 @@ impl Sums {
             let (part, rest) = bytes.split_at(bytes.len().min((MAX_PIECE_BYTES - before) as usize));
             match self.0.range_mut(offset - before..offset).next_back() {
                 Some((at, (len, Sum::Crc(crc)))) if at + u64::from(*len) == offset => {
-                    let mut digest =
-                        Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, (!*crc).into());
-                    digest.update(part);
-                    (*len, *crc) = (*len + part.len() as u32, digest.finalize() as u32);
+                    (*len, *crc) = (*len + part.len() as u32, continue_crc(*crc, part));
                 }
                 _ => _ = self.0.insert(offset, (part.len() as u32, Sum::Crc(crc32_iscsi(part)))),
             }
@@ -122,6 +128,9 @@ struct Sealed<T> {
     note: T,
     #[serde(default, with = "Added::<5200>")]
     seal: Option<(u32, Sums)>,
+    /// It changes after the note is written, so the seal leaves it out.
+    #[serde(default, with = "Added::<920>")]
+    postscript: Encoded,
 }
 
 fn checksum(note: &impl Serialize, sums: &Sums) -> u32 {
@@ -130,17 +139,31 @@ fn checksum(note: &impl Serialize, sums: &Sums) -> u32 {
 
 /// A note is encoded as a message is, so that its versions keep their forks.
 pub fn seal(note: &impl Serialize, sums: &Sums) -> Vec<u8> {
+    seal_with(note, sums, Encoded::default())
+}
+
+pub fn seal_with(note: &impl Serialize, sums: &Sums, postscript: Encoded) -> Vec<u8> {
     codec::as_message(|| {
-        codec::encode(&Sealed { note, seal: Some((checksum(note, sums), sums.clone())) })
+        codec::encode(&Sealed {
+            note,
+            seal: Some((checksum(note, sums), sums.clone())),
+            postscript,
+        })
     })
 }
 
 /// Nothing if the note is damaged. That of an earlier release has no checksums.
 pub fn unseal<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<(T, Option<Sums>)> {
+    unseal_with(bytes).map(|(note, sums, _)| (note, sums))
+}
+
+pub fn unseal_with<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+) -> Option<(T, Option<Sums>, Postscript)> {
     codec::as_message(|| {
-        let Sealed { note, seal } = codec::decode(bytes).ok()?;
+        let Sealed { note, seal, postscript } = codec::decode(bytes).ok()?;
         let is_sound = seal.as_ref().is_none_or(|(crc, sums)| *crc == checksum(&note, sums));
-        is_sound.then(|| (note, seal.map(|(_, sums)| sums)))
+        is_sound.then(|| (note, seal.map(|(_, sums)| sums), Postscript::decode(postscript)))
     })
 }
 

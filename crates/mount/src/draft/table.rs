@@ -2,21 +2,20 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_client::{Client, DirId, Forecast, FsError, Inode, Located, Name, Time, Version};
-use tidewater_protocol::{Entry, File};
+use tidewater_client::{Client, DirId, Forecast, Inode, Located, Name, Time};
 use tokio::runtime::Handle as Runtime;
 
 use super::anchor::Anchors;
 use super::demands::Demands;
 use super::endings::Endings;
+use super::intents::Intents;
 use super::occupancy::Occupancies;
 use super::prefixes::Prefixes;
-use super::spool::KEEP_FOR;
 use super::upload::Turns;
 use super::{Draft, Room};
 use crate::cache::Cache;
@@ -37,9 +36,6 @@ const LOOK_FOR_OUTAGE_EVERY: Duration = Duration::from_secs(1);
 /// The longest that a call waits for the primary, if it also works without. A guess, far above a failover.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How many names are remembered for longer than [`KEEP_FOR`] as holding part of a stream. A guess: a few megabytes.
-const MAX_OUTDATED: usize = 1 << 16;
-
 pub struct DraftTable {
     /// Has the rights of the mount's credential.
     pub client: Client,
@@ -50,7 +46,7 @@ pub struct DraftTable {
     pub(super) mapped: Mutex<HashMap<Ino, Weak<Draft>>>,
     /// Those that are still open, and whose name this mount has taken.
     pub(super) nameless: Mutex<Vec<Weak<Draft>>>,
-    outdated: Mutex<HashMap<Place, Outdated>>,
+    pub intents: Arc<Intents>,
     pub prefixes: Arc<Prefixes>,
     pub endings: Arc<Endings>,
     pub anchors: Anchors,
@@ -71,36 +67,6 @@ pub struct DraftTable {
     pub(super) demands: Arc<Mutex<Demands>>,
 }
 
-/// What a name held when a save failed to replace or complete that.
-#[derive(Clone, Copy)]
-struct Outdated {
-    version: Option<Version>,
-    loss: Loss,
-    since: Instant,
-}
-
-/// What is known about the bytes of a save that has failed.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Loss {
-    /// Their writer has been told.
-    Told,
-    /// The file lacks them, whatever is appended to it, and their writer may not know.
-    Unheard,
-    /// The same, for a stream that is no log. That is remembered for longer, since no rotation needs to rename it.
-    Output,
-}
-
-impl Outdated {
-    fn includes(&self, file: &File) -> bool {
-        match self.version {
-            Some(version) if self.loss > Loss::Told => file.version().id == version.id,
-            Some(version) => file.version() == version,
-            None if self.loss == Loss::Output => true,
-            None => file.appended == file.size() && file.appended > 0 && file.moved_size == 0,
-        }
-    }
-}
-
 impl DraftTable {
     pub fn new(
         client: Client,
@@ -115,12 +81,12 @@ impl DraftTable {
             endings: Endings::new(client.clone(), room.directory.clone()).into(),
             anchors: Anchors::new(client.clone()),
             prefixes: Prefixes::new(client.clone(), room.directory.clone()).into(),
+            intents: Intents::new(client.clone(), room.directory.clone()).into(),
             client,
             drafts: Mutex::default(),
             failed: Mutex::default(),
             mapped: Mutex::default(),
             nameless: Mutex::default(),
-            outdated: Mutex::default(),
             inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
             cache,
@@ -214,73 +180,20 @@ impl DraftTable {
         drafts.values().flatten().any(|it| !it.is_listed() && is_wanted(it))
     }
 
-    pub(super) fn note_outdated(&self, place: Place, version: Option<Version>, loss: Loss) {
-        let mut outdated = self.outdated.lock();
-        if loss > Loss::Told || outdated.get(&place).is_none_or(|it| it.loss == Loss::Told) {
-            outdated.insert(place, Outdated { version, loss, since: Instant::now() });
-        }
-    }
-
-    /// A stream that is no log has failed at `place`. Another machine may have changed the file, so no version there
-    /// is renamed until a lookup has shown which one the stream has left behind.
-    pub(super) fn note_cut_short(self: &Arc<DraftTable>, place: Place) {
-        self.note_outdated(place.clone(), None, Loss::Output);
-        self.prefixes.mark_cut_short(&place, None);
-        let draft_table = self.clone();
-        self.runtime.spawn(async move {
-            let found = draft_table.client.lookup(&place).await.map(|found| found.value.entry);
-            let mut outdated = draft_table.outdated.lock();
-            match found {
-                Ok(Entry::File(file)) => {
-                    if let Some(it) = outdated.get_mut(&place) {
-                        let left = *it.version.get_or_insert(file.version());
-                        draft_table.prefixes.mark_cut_short(&place, Some(left));
-                    }
-                }
-                Err(error) if !error.is(FsError::NotFound) => {}
-                _ => draft_table.forget_outdated(&mut outdated, &place),
-            }
-        });
-    }
-
-    fn forget_outdated(&self, outdated: &mut HashMap<Place, Outdated>, place: &Place) {
-        if outdated.remove(place).is_some_and(|it| it.loss == Loss::Output) {
-            self.prefixes.unmark(place);
-        }
-    }
-
-    pub(super) fn note_saved(&self, place: &Place, is_append: bool) {
-        let mut outdated = self.outdated.lock();
-        if outdated.get(place).is_some_and(|it| it.loss == Loss::Told || !is_append) {
-            self.forget_outdated(&mut outdated, place);
-        }
-        drop(outdated);
-        self.note_change(place);
-    }
-
     /// The file at `place` has changed, other than by a call of the kernel's that names it.
     pub fn note_change(&self, place: &Place) {
         self.changes.note(place);
         self.cache.iter().for_each(|it| it.note_change(&self.inodes, place));
     }
 
-    /// What appends create there from now on does not follow the bytes that a new file has lost.
-    pub fn note_removed(&self, place: &Place) {
-        let mut outdated = self.outdated.lock();
-        if outdated.get(place).is_some_and(|it| it.version.is_none()) {
-            self.forget_outdated(&mut outdated, place);
-        }
-    }
-
-    /// Refuses to publish a version that a failed save was to replace or complete. `job > tmp && mv tmp final` hears of
-    /// no close, and would put part of a file in the place of a good one.
-    pub async fn require_not_outdated(&self, place: &Place) -> Result<()> {
-        let Some(outdated) = self.outdated.lock().get(place).copied() else { return Ok(()) };
-        let found = self.client.lookup(place).await.map_err(|error| error.before_write())?;
-        match found.value.entry {
-            Entry::File(file) if outdated.includes(&file) => Err(Error::NOT_SAVED),
-            _ => Ok(()),
-        }
+    /// Refuses to publish the file at `place` if it is known to lack bytes that were written to it.
+    pub async fn require_whole(&self, place: &Place) -> Result<()> {
+        let (own, marked) = futures::future::join(
+            self.intents.require_none_in_force(place),
+            self.prefixes.require_whole(place),
+        )
+        .await;
+        own.and(marked)
     }
 
     /// Gives the error of any draft at `place` that the thread has open and can never save. The kernel repeats a
@@ -297,11 +210,8 @@ impl DraftTable {
 
     /// Begins to save each stream that has grown, and keeps the date and the saved bytes at hand for files that stay open.
     pub fn tend_drafts(self: &Arc<DraftTable>) {
-        let mut outdated = self.outdated.lock();
-        let has_room = outdated.len() <= MAX_OUTDATED;
-        outdated
-            .retain(|_, it| it.since.elapsed() < KEEP_FOR || (it.loss == Loss::Output && has_room));
-        drop(outdated);
+        self.intents.forget_old();
+        self.runtime.spawn(self.intents.clone().write_unwritten());
         self.mapped.lock().retain(|_, it| it.strong_count() > 0);
         self.prefixes.write_soon();
         self.nameless.lock().retain(|it| it.strong_count() > 0);
@@ -349,8 +259,18 @@ impl DraftTable {
             });
             draft.end(&mut work, Decision::Save).await;
             if draft.outline.lock().is_left {
+                let is_whole = work.body.spool.is_all_noted();
+                Box::pin(draft.declare_intent(&mut work)).await;
                 if let Some(left) = work.body.spool.leave() {
                     let (path, left) = (draft.path(), left.display());
+                    if !is_whole {
+                        tracing::warn!(
+                            path,
+                            "the spool has no room to note a stream's last changes, which are lost"
+                        );
+                        self.stats.count_unsaved_file();
+                        work.intent = None;
+                    }
                     tracing::warn!(path, %left, "a stream is left to the next mount with this spool");
                     draft.leave_table();
                     draft.outline.lock().place = None;
@@ -362,6 +282,7 @@ impl DraftTable {
         join_all(drafts.into_iter().map(end)).await;
         futures::future::join(self.leave_unfinished(), self.endings.leave()).await;
         self.prefixes.write_unwritten().await;
+        self.intents.clone().write_unwritten().await;
         self.occupancies.leave_all().await;
     }
 }

@@ -52,8 +52,7 @@ impl Linking<'_> {
                 false => it.save_if_pending().await?,
             }
         }
-        fs.draft_table.require_not_outdated(&from).await?;
-        fs.draft_table.prefixes.require_whole(&from).await?;
+        fs.draft_table.require_whole(&from).await?;
         fs.draft_table.endings.finish(&from).await;
         let own_stream = drafts.iter().find_map(|it| it.own_stream());
         let linker = caller.on_path().with_own_stream(own_stream);

@@ -27,7 +27,7 @@ pub use exec::unless_in_exec;
 use futures::future::BoxFuture;
 pub use holders::{has_kernel_locks, holders_of, mounts_of};
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
-pub use real::Procfs;
+pub use real::{Procfs, identity_of};
 pub use shortage::Sight;
 pub use system_call::{Grip, Purpose, SystemCall, Window};
 pub use writing_call::{Action, Finding, WritingCall};

@@ -37,6 +37,7 @@ const STATUS_BYTES: usize = 4096;
 
 /// Positions in `/proc/PID/stat`, counted from the field after the name.
 const FLAGS_FIELD: usize = 6;
+const START_FIELD: usize = 19;
 const EXIT_CODE_FIELD: usize = 49;
 
 #[derive(Default)]
@@ -313,6 +314,14 @@ impl Procfs {
         };
         Some(if is_killed { Life::Killed } else { Life::Exited })
     }
+}
+
+/// A process's id and the time of its start, which no later one shares. Nothing if it has ended.
+pub fn identity_of(process: Pid) -> Option<String> {
+    let stat = read_text(&format!("/proc/{process}/stat")).ok()?;
+    let fields: Vec<_> = stat.rsplit_once(')')?.1.split_ascii_whitespace().collect();
+    let start = fields.get(START_FIELD).filter(|_| !["Z", "X"].contains(&fields[0]))?;
+    Some(format!("{process}-{start}"))
 }
 
 fn groups(status: &str) -> Option<Vec<u32>> {
