@@ -14,6 +14,7 @@ use tidewater_client::{DirId, Listing};
 
 use crate::changes::Asked;
 use crate::inodes::{Ino, Inodes, Place};
+use crate::procfs::Pid;
 
 /// The kernel counts a lifetime from its receipt, in ticks. It is taken to keep a name for this much longer. A guess,
 /// and no promise rests on it.
@@ -22,6 +23,9 @@ const RECEIPT_SLACK: Duration = Duration::from_millis(100);
 /// How many rows of listings `--cache-all` keeps, which is some 48 MB. A guess.
 const MAX_ROWS: u64 = 300_000;
 
+/// Far above the threads that can be between two walks at a time.
+const MAX_SECOND_STATS: usize = 4096;
+
 pub struct Cache {
     pub time: Duration,
     /// Whether the kernel checks permissions, as it must if callers differ: it does not ask on the way to a name that it keeps.
@@ -29,6 +33,8 @@ pub struct Cache {
     /// The first pages of listings. Only `--cache-all` has any. The kernel's own cache of a listing is shared by all who
     /// have the directory open, and could move one of them to another instant's rows halfway.
     pages: Option<quick_cache::sync::Cache<DirId, (Asked, Arc<Listing>), Rows>>,
+    /// The threads whose `stat` has been told to walk again, each with the inode that this has come to so far.
+    pub second_stats: quick_cache::sync::Cache<Pid, Ino>,
     /// Set once it is mounted.
     pub kernel: OnceLock<Notifier>,
 }
@@ -39,7 +45,8 @@ pub struct Kept {
     pub until: Instant,
     /// Whether it may have been told to keep a file's attributes too.
     pub has_attributes: bool,
-    /// Whether this mount has changed the file since, by a call that the kernel did not pass through this name.
+    /// Whether this mount has changed the file since, by a call that the kernel did not pass through this name, or has found
+    /// something else under the name.
     pub is_outdated: bool,
 }
 
@@ -67,7 +74,13 @@ impl Cache {
     pub fn new(time: Duration, keeps_all: bool, kernel_checks: bool) -> Option<Cache> {
         let pages = || quick_cache::sync::Cache::with_weighter(1 << 14, MAX_ROWS, Rows);
         let pages = keeps_all.then(pages);
-        (!time.is_zero()).then(|| Cache { time, kernel_checks, pages, kernel: OnceLock::new() })
+        (!time.is_zero()).then(|| Cache {
+            time,
+            kernel_checks,
+            pages,
+            second_stats: quick_cache::sync::Cache::new(MAX_SECOND_STATS),
+            kernel: OnceLock::new(),
+        })
     }
 
     /// Whether absences, listings and opens may be old too.
@@ -109,17 +122,18 @@ impl Cache {
         }
     }
 
+    /// Has a `stat` that comes to `ino` by a kept name walk again.
+    pub fn outdate(&self, inodes: &Mutex<Inodes>, ino: Ino) {
+        self.take_back(inodes, ino, |kept| kept.iter_mut().for_each(|it| it.is_outdated = true));
+    }
+
     /// This mount has saved or linked the file at `place`. The kernel knows of neither, nor that its directory has changed.
     pub fn note_change(&self, inodes: &Mutex<Inodes>, place: &Place) {
         let (file, directories) = {
             let inodes = inodes.lock();
             (inodes.number_at(place), inodes.of_directory(place.dir).to_vec())
         };
-        if let Some(file) = file {
-            self.take_back(inodes, file, |kept| {
-                kept.iter_mut().for_each(|it| it.is_outdated = true)
-            });
-        }
+        file.inspect(|&it| self.outdate(inodes, it));
         directories.into_iter().for_each(|it| self.expire_attributes(it));
     }
 }

@@ -4,6 +4,7 @@
 //! its directory locked, and every listing there would wait too. Such a call is *sent back* with `ESTALE`. The kernel then
 //! unlocks the directory and walks the path again, and the call waits at its first lookup of a directory on the way. That one
 //! holds no lock, since the kernel has only just passed the name. A call whose path names no directory is refused after all.
+//! A change of a saved file's attributes has that file locked. It is sent back too, and can also wait at the file's own lookup.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -80,7 +81,7 @@ impl DraftTable {
         }
     }
 
-    /// Notes that the thread's refused write in the `directories` is to walk again. False if that could not help.
+    /// Notes that the thread's refused write in the `directories`, or to that file, is to walk again. False if that could not help.
     pub fn send_back(&self, thread: Pid, directories: &[Ino]) -> bool {
         let Some(patience) = self.patience.as_ref().filter(|_| thread != 0) else { return false };
         let mut inodes = self.inodes.lock();
@@ -105,8 +106,8 @@ impl DraftTable {
         is_writing: impl Future<Output = bool>,
     ) {
         let Some(patience) = &self.patience else { return };
-        let dir = self.inodes.lock().directory_at(place);
-        let is_here = |it: &(Vec<Ino>, Instant)| dir.is_some_and(|dir| it.0.contains(&dir));
+        let ino = self.inodes.lock().number_at(place);
+        let is_here = |it: &(Vec<Ino>, Instant)| ino.is_some_and(|ino| it.0.contains(&ino));
         if !patience.sent_back.lock().get(&thread).is_some_and(is_here) {
             return;
         }

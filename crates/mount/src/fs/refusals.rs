@@ -205,8 +205,15 @@ impl FileSystem {
         });
         let source = self.walks.source(caller.thread).and_then(|it| Some((it.place, it.seen?)));
         let source = source.as_ref().map(|(at, seen)| (at.name.as_bytes(), seen.is_directory));
+        // The file of `model/model` is not on the way to itself.
+        let name = place.name.as_bytes();
+        let is_file = finding.is_some_and(|it| it.kind == Kind::File);
+        let is_twice = matches!(&call.paths[..], [path] if !path.ends_with(b"/") && !path.ends_with(b"/."))
+            && !call.is_end(name);
+        let alone = (is_file && is_twice && self.is_surely_end(caller, call, (parent, place)))
+            .then(|| WritingCall { action: call.action, paths: vec![name.to_vec()] });
         matches!(found, Err(Error(libc::EACCES)))
-            || call.may_fail_at(place.name.as_bytes(), finding, source)
+            || alone.as_ref().unwrap_or(call).may_fail_at(name, finding, source)
             || (found.is_err() && !self.is_surely_end(caller, call, (parent, place)))
     }
 
