@@ -11,7 +11,26 @@ After a restart of a mount, open files and working directories gave `ENOTCONN` f
 | Hand the connection and the state to the new process | Drafts, locks and mappings are too much to serialize, and between two releases at that. Not built |
 | Unmount lazily, and mount anew | It gave `ENOENT` for 0.2 s, and broke `getcwd` |
 | Mount beneath, and detach the old one | There is no gap, and the kernel would end the old one at just the right time. But a detached mount breaks `getcwd` all the same. Not built |
-| **Mount on top** | Chosen. No call failed in a trial by hand. Each replacement leaves a dead entry in the table of mounts until the last is unmounted |
+| Mount on top | That of 0.3.0. No call failed in a trial by hand, but it puts one job in two mounts: bugs 5401 to 5408 |
+| Refuse while a file is open to write or locked | A job whose working directory is in the old mount opens its next file there |
+| **Mount beneath, and repeat a plain `umount`** | Chosen. Linux refuses that while any job is there. The swap has to wait, and needs Linux 6.5 |
+
+## Mounting beneath
+
+| The trap | What is done |
+|---|---|
+| `umount` succeeds while a bind mount is in use, and a rename then published half a file | The swap waits while this namespace has a bind, or while a mount lives that one of 0.3.0 has covered |
+| If the old mount stops meanwhile, the next `umount` removes the new one | The new mount holds a descriptor of itself until the end, so Linux calls it busy. A look at the device alone would leave a race |
+| A crashed mount with a job in it gives `EBUSY` | It is detached, by a descriptor and not by its path |
+| A swap that is given up cannot take its mount from under the old one | A mount that ends, and that none has replaced, detaches the dead ones that come to the top |
+| Two replacements wait, and the later one is killed | The earlier gives up as soon as the old mount no longer lies on it. Otherwise it would uncover a dead one |
+| The old process exits at the `umount`, and systemd takes that for the unit's end | The new one holds a copy of the old mount, which is in no tree, until it has told systemd |
+| Linux holds no mount between the two walks of an open | The old mount keeps itself busy meanwhile: [5404](bugs/5404-open-to-write-fails-at-the-moment-of-a-replacement.md) |
+| A container's last close ends the old mount's connection before the release, and its output would stay marked | A mount that has left its mount point holds the output's file |
+
+`MNT_EXPIRE` unmounts only what has not been used since the last try. We use it for a mount of 0.3.0 alone, since a job that polls in a tight loop holds it off for ever.
+
+One question is left between the mounts: an attribute of the top gives the cluster and the kind of locks. The sections below on `/proc` and on messages are of the design of 0.3.0.
 
 ## When the old mount may exit
 
@@ -35,4 +54,4 @@ They find each other by an address in a `trusted.` attribute of the mount's top.
 
 The unit unmounted a dead mount at once, and a new mount cleared one away before it mounted. Both showed the empty directory beneath. Now the next mount goes on top of the dead one. fuser opens the mount point first, which a dead mount refuses, so root makes that one `mount` call itself.
 
-The unit's lines for a reload and a stop have passed `systemd-analyze verify`. They have not run under systemd.
+The unit's lines for a reload and a stop have not run under systemd.

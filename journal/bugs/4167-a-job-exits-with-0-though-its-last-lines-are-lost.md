@@ -1,10 +1,13 @@
-# 4167: a job exits with 0 though its killed mount has lost its last lines (open)
+# 4167: a job exited with 0 though its killed mount had lost its last lines
 
-**How it shows.** A mount is killed within two seconds of a job's last line. The job exits with 0, and its output lacks that line. [980](980-mount-killed-while-it-saves-a-log.md) left this.
+**Found by** the work on [980](980-mount-killed-while-it-saves-a-log.md).
 
-**Why no fix.** The job's close fails, but an exit hears nothing from its closes, and the mount is dead. The lines could be kept only by a note in the spool for every write. That would not outlast the machine, and would double the lines of each writer that hears of the failure and writes them again.
-Since [3161](3161-a-mv-elsewhere-publishes-a-cut-off-stream.md), no client can move what such an output has left.
+**How it showed.** A mount was killed within two seconds of a job's last line. The job exited with 0, and its output lacked that line.
 
-**Two neighbours, which fail loudly.** A kill while a refused truncation is taken back loses a log's waiting lines ([1929](1929-cut-lines-came-back.md)), and that `ftruncate` fails. Unsaved bytes with no copy in the spool go after `abandon_after`, and their close fails.
+**Cause.** The lines were only in memory, and an exit hears nothing from its closes.
 
-**Test.** `4167-job-exits-with-0-though-its-killed-mount-lost-its-last-lines.py`, an expected failure.
+**Fix.** A write at a stream's end is in the spool, with its note, before it returns: see [write-intents](../write-intents.md). We had thought that this would be useless, since it does not outlast the machine. But a job does not exit with 0 then.
+
+**Cost.** A line of a log takes longer, by the numbers on that page. A stream's writes wait for a spool that hangs. A writer that hears of the mount's death and repeats its lines has them twice. [6140](6140-fast-job-exits-with-0-though-its-killed-mount-lost-its-end.md) is what is left.
+
+**Test.** `4167-job-exits-with-0-though-its-killed-mount-lost-its-last-lines.py`, which waits for the next mount's save.

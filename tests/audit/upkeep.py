@@ -22,8 +22,8 @@ class Generations:
         self.turn = threading.Lock()
 
     def replace(self) -> bool:
-        """False if the new mount could not start, as in an outage."""
-        command = [BINARY, "mount", "--replace", "--spool", self.cluster.root, self.point]
+        """False if the new mount could not start, as in an outage, or if jobs have stayed in the old one."""
+        command = [BINARY, "mount", "--replace", "--replace-timeout", "20s", "--spool", self.cluster.root, self.point]
         with self.turn, open(f"{self.point}.log", "a") as log:
             new = subprocess.Popen(command, env=self.cluster.env(self.region), stdout=subprocess.PIPE, stderr=log)
             self.processes.append(new)
@@ -51,17 +51,19 @@ def patient(r: Round) -> None:
 
 
 def published_across(r: Round) -> None:
-    """A job opens a file through the old mount, and moves it through the new one."""
+    """A job has a file open when the new mount starts, and moves it at about the moment of the swap."""
     witness, job = r.set_up([], ["f"]), r.process(r.mounts[0])
     with job.call("replace", "tmp", pieces=[r.piece(60_000)]) as call:
         fd = job.open("tmp", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
         call["truncated"] = now()
-        r.world.generations.replace(), job.put(fd, call["pieces"])
+        replacing = r.world.spawn(r.world.generations.replace)
+        time.sleep(2), job.put(fd, call["pieces"])
         call["opened"], call["t0"] = call["t0"], now()
         job.sys("close", fd)
     if call["end"] != "ok":
         raise GivenUp
-    job.rename("tmp", "f"), witness.read("f")
+    time.sleep(r.random.uniform(0, 0.03))
+    job.rename("tmp", "f"), witness.read("f"), replacing.join()
 
 
 @story

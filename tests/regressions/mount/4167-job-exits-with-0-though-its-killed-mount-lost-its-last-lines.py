@@ -5,7 +5,7 @@ Instead, a mount that is killed loses what it had yet to begin saving, and an ex
 
 import subprocess
 
-from rig import Cluster, given, promise
+from rig import Cluster, given, promise, within
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 2) as c:
     # A periodic save may come just before a kill.
@@ -15,4 +15,6 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
         given(subprocess.run(["sh", "-c", steps]).returncode == 0, "the job has failed")
         c.mounts[mount].wait()
         (c.mount("east", "--spool", c.root) / "ready").touch()
+        # The next mount saves what it has taken up within two seconds.
+        within(20, lambda: c.attempt("cat", f"/{name}").stdout)
         promise((left := c.attempt("cat", f"/{name}").stdout) == b"line\n", f"the job's output is {left}")

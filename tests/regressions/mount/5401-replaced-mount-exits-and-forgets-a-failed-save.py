@@ -10,7 +10,8 @@ import subprocess
 import sys
 import time
 
-from rig import BINARY, Cluster, given, promise, within
+from replacing import Replacements
+from rig import Cluster, given, promise, within
 
 JOB = """
 import os, sys
@@ -23,20 +24,13 @@ sys.stdin.read()
 """
 
 with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 16) as c:
-    mnt, new = c.mount("west"), None
+    mnt = c.mount("west")
     (mnt / "final").write_text("the last good result")
     job = subprocess.Popen([sys.executable, "-c", JOB, mnt / "tmp"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    try:
+    with Replacements(c, mnt, "west") as replacements:
         job.stdout.readline()
         if not os.environ.get("CONTROL"):
-            before = os.stat(mnt).st_dev
-            new = subprocess.Popen(
-                [BINARY, "mount", "--replace", mnt],
-                env=c.env("west"),
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.DEVNULL,
-            )
-            given(within(30, lambda: os.stat(mnt).st_dev != before), "the next mount did not come up")
+            replacements.begin()
         c.dev("cut", "west")
         time.sleep(8)
         job.stdin.close()
@@ -47,14 +41,11 @@ with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 16) as c:
             within(40, lambda: subprocess.run(["touch", mnt / "probe"], stderr=subprocess.DEVNULL).returncode == 0),
             "the cut did not end",
         )
+        replacements.finish()
+        within(15, lambda: c.mounts[mnt].poll() is not None)
         moved = subprocess.run(["mv", mnt / "tmp", mnt / "final"], stderr=subprocess.DEVNULL).returncode
         final = c.run("cat", "/final")
         promise(
             final in (b"the last good result", b"first half, second half"),
             f"the job exited with 0, mv with {moved}, and final holds {final}",
         )
-    finally:
-        job.kill()
-        if new:
-            new.kill()
-            subprocess.run(["umount", "-l", mnt])

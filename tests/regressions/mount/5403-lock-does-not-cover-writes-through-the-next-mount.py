@@ -5,11 +5,13 @@ A job has a lock file open from before the replacement, and opens its data by an
 Its unlock no longer saves that data. And once it has lost the lock in a cut, it still overwrites what the next holder has written.
 """
 
+import contextlib
 import fcntl
 import os
 import subprocess
 
-from rig import BINARY, Cluster, given, promise, within
+from replacing import Replacements
+from rig import Cluster, given, promise, within
 
 
 def takes(file):
@@ -20,20 +22,13 @@ def takes(file):
 
 
 with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 16) as c:
-    east, west, new, wrong = c.mount(), c.mount("west"), None, []
+    east, west, wrong = c.mount(), c.mount("west"), []
     (west / "state").write_text("0")
     (west / "lock").touch()
     lock, rivals = open(west / "lock", "r+"), open(east / "lock", "r+")
-    try:
+    with Replacements(c, west, "west") as replacements:
         if not os.environ.get("CONTROL"):
-            before = os.stat(west).st_dev
-            new = subprocess.Popen(
-                [BINARY, "mount", "--replace", west],
-                env=c.env("west"),
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.DEVNULL,
-            )
-            given(within(30, lambda: os.stat(west).st_dev != before), "the next mount did not come up")
+            replacements.begin()
 
         fcntl.flock(lock, fcntl.LOCK_EX)
         with open(west / "state", "r+b", buffering=0) as state:
@@ -59,7 +54,6 @@ with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 16) as c:
         if (now := (east / "state").read_text()) != "by the new holder":
             wrong.append(f"a job that had lost its lock replaced the new holder's file with {now!r}")
         promise(not wrong, "; ".join(wrong))
-    finally:
-        if new:
-            new.kill()
-            subprocess.run(["umount", "-l", west])
+        with contextlib.suppress(OSError):
+            lock.close()
+        replacements.finish()

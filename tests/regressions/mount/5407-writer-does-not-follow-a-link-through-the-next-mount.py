@@ -1,4 +1,4 @@
-"""mounting.md: "a job may write a file through one [mount] and rename or link it through the other, even before its close".
+"""M31: "`mount --replace` fails no call of a running job".
 V6: "After `link` and `unlink`, open writers go on under the new name."
 
 A job opens `tmp`, the mount is replaced, and the job publishes the file without replacing any, by `link` and `unlink`. What it writes
@@ -6,19 +6,17 @@ afterwards is lost, with ESTALE from its close.
 """
 
 import os
-import subprocess
 
-from rig import BINARY, Cluster, given, promise, within
+from replacing import Replacements
+from rig import Cluster, promise
 
 with Cluster("--regions", 1, "--storage-nodes", 4, "--shards", 16) as c:
-    mnt, new = c.mount(), None
+    mnt = c.mount()
     file = os.open(mnt / "tmp", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
     os.write(file, b"header, ")
-    try:
+    with Replacements(c, mnt) as replacements:
         if not os.environ.get("CONTROL"):
-            before = os.stat(mnt).st_dev
-            new = subprocess.Popen([BINARY, "mount", "--replace", mnt], env=c.env(), stdout=subprocess.DEVNULL)
-            given(within(30, lambda: os.stat(mnt).st_dev != before), "the next mount did not come up")
+            replacements.begin()
         os.link(mnt / "tmp", mnt / "final")
         os.unlink(mnt / "tmp")
         try:
@@ -28,7 +26,4 @@ with Cluster("--regions", 1, "--storage-nodes", 4, "--shards", 16) as c:
             failure = error
         saved = c.run("cat", "/final")
         promise(saved == b"header, body" and not failure, f"the writer got {failure}, and the file holds {saved}")
-    finally:
-        if new:
-            new.kill()
-            subprocess.run(["umount", "-l", mnt])
+        replacements.finish()

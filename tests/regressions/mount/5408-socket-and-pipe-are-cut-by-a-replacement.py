@@ -1,4 +1,4 @@
-"""M31: "`mount --replace` fails no call of a running job, but for Linux's `EXDEV` between the two mounts".
+"""M31: "`mount --replace` fails no call of a running job".
 
 A job's server listens on a Unix socket in the mount, and another of its processes reads a named pipe there. After a replacement
 the job's own clients get ECONNREFUSED, and an open to write the pipe finds no reader: it gives ENXIO, or waits for ever.

@@ -4,6 +4,7 @@
 //! queues the release and at once ends the connection, which looks the same as `umount -f` under a running job. So while an
 //! output is open the mount holds a reference itself, through a clone of its mount point that is in no tree. Unlike an open
 //! directory, that does not make `umount` say that the mount is busy. It takes `CAP_SYS_ADMIN`.
+//! A mount that has left its mount point, and goes on for a container, holds the writer's file instead.
 
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
@@ -13,6 +14,8 @@ use std::time::Duration;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::{OpenTreeFlags, open_tree};
 use tidewater_client::Client;
+
+use crate::mount::device_of;
 
 /// Dropping a clone interrupts every core, so the outputs that follow one another this closely share one. A guess.
 const LINGER: Duration = Duration::from_millis(100);
@@ -38,13 +41,18 @@ impl Anchors {
         Anchors { client, mount: OnceLock::new(), shared: Default::default() }
     }
 
-    pub async fn take(&self) -> Anchor {
+    /// `hold_file` gives a reference to the output's file.
+    pub async fn take(&self, hold_file: impl FnOnce() -> Reference + Send + 'static) -> Anchor {
         let (client, mut shared) = (self.client.clone(), self.shared.lock().await);
-        if let Some(reference) = shared.upgrade() {
+        if let Some(reference) = shared.upgrade().filter(|it| it.is_some()) {
             return Anchor { client, reference };
         }
         let mount = self.mount.get().cloned();
-        let cloning = move || mount.and_then(|(point, device)| clone_mount(&point, &device));
+        let cloning = move || {
+            let (point, device) = mount?;
+            let has_left = || !device_of(&point).is_ok_and(|it| it == device);
+            clone_mount(&point, &device).or_else(|| has_left().then(hold_file)?)
+        };
         let reference = Arc::new(client.env().blocking(cloning).await);
         *shared = Arc::downgrade(&reference);
         Anchor { client, reference }

@@ -174,9 +174,9 @@ impl Intents {
     }
 
     /// Changes what is known of `place`. The spool gets that at the next [`Intents::write`].
-    fn change<T>(&self, place: &Place, change: impl FnOnce(&mut Intent) -> T) -> T {
+    fn change(&self, place: &Place, change: impl FnOnce(&mut Intent)) {
+        change(self.places.lock().entry(place.clone()).or_default());
         self.unwritten.lock().insert(place.clone());
-        change(self.places.lock().entry(place.clone()).or_default())
     }
 
     /// Returns once the spool has what is known of `place`, has refused it, or is found to hang.

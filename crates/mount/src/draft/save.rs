@@ -49,7 +49,7 @@ impl Draft {
         let mut told = self.writers.lock().take_loss_at_close(thread, handle);
         let decision = self.writers.lock().flushed_by(thread, handle, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
-        self.anchor_output(&mut work).await;
+        self.anchor_output(&mut work, thread).await;
         let outcome = self.act_on(decision, &mut work).await;
         let (mut work, mut outcome) = self.outwait_outage(thread, work, outcome).await;
         if decision == Decision::Save && !work.fate.has_ended() {

@@ -4,7 +4,7 @@
 //! `/proc/PID/fdinfo` would not do: it takes the locks of whatever is open, such as an `epoll`.
 
 use std::ffi::CString;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 
 use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags, lstat, open, statx};
 use rustix::io::Errno;
@@ -50,11 +50,17 @@ impl Descriptor {
     /// so it first makes sure that the file is the inode with that node id on `device`.
     /// Returns the length that the kernel has afterwards: it may have discarded the answer.
     pub fn refresh(&self, device: &str, node: u64) -> Option<u64> {
+        let held = self.hold(device, node)?;
+        let length = |how| statx(&held, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE).ok();
+        length(AtFlags::STATX_FORCE_SYNC)?;
+        Some(length(AtFlags::STATX_DONT_SYNC)?.stx_size)
+    }
+
+    /// A reference to its file, if that is the inode with that node id on `device`. This sends the mount no request.
+    pub fn hold(&self, device: &str, node: u64) -> Option<OwnedFd> {
         let held = open(&self.0, OFlags::PATH | OFlags::CLOEXEC, rustix::fs::Mode::empty()).ok()?;
         let own = Descriptor::of(std::process::id(), held.as_raw_fd().cast_unsigned());
-        let length = |how| statx(&held, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE).ok();
-        own.leads_to(device, node).then(|| length(AtFlags::STATX_FORCE_SYNC))??;
-        Some(length(AtFlags::STATX_DONT_SYNC)?.stx_size)
+        own.leads_to(device, node).then_some(held)
     }
 
     fn number_on(&self, device: &str) -> Result<Option<u64>, Errno> {

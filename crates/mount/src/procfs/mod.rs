@@ -130,6 +130,11 @@ pub trait Processes: Send + Sync {
         None
     }
 
+    /// A reference to the inode with that node id, by way of one of the process's descriptors.
+    fn hold(&self, _process: Pid, _node: u64) -> Option<std::os::fd::OwnedFd> {
+        None
+    }
+
     /// Whether the file is the process's standard error. This may wait for a process that is in `exec`.
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool;
 

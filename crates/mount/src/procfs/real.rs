@@ -197,6 +197,11 @@ impl Processes for Procfs {
         Descriptor::of(process, number).refresh(self.device.get()?, node)
     }
 
+    fn hold(&self, process: Pid, node: u64) -> Option<std::os::fd::OwnedFd> {
+        let number = *self.descriptors_of(process, node).first()?;
+        Descriptor::of(process, number).hold(self.device.get()?, node)
+    }
+
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool {
         let stderr = Descriptor::of(process, libc::STDERR_FILENO.cast_unsigned());
         let number = self.device.get().and_then(|it| stderr.writes_to(it, &WRITING).ok()?);

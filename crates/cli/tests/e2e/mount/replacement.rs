@@ -16,6 +16,13 @@ def mount(*options: str) -> subprocess.Popen:
     assert process.stdout.readline(), process.stderr.read()
     return process
 
+def waiting(*options: str) -> tuple[subprocess.Popen, str]:
+    """A replacement that has said why it waits."""
+    process = start("--replace", *options)
+    while "waiting to replace" not in (line := process.stderr.readline()):
+        assert line, process.wait()
+    return process, line
+
 def entries() -> int:
     return read("/proc/self/mountinfo").count(f" {top} ".encode())
 
@@ -48,14 +55,7 @@ fn jobs_go_on_and_publish_across_a_replacement() {
         writer, locker = Process(), Process()
         writer("data = open('m/d/data', 'rb'); fd = create('m/d/new'); os.write(fd, b'1')")
         locker("lock = open('m/d/lock'); fcntl.flock(lock, fcntl.LOCK_EX)")
-        middle, stop = mount("--replace"), threading.Event()
-        def load() -> None:
-            while not stop.is_set():
-                write("m/d/t", b"x"), os.stat("m/d/data"), os.listdir("m/d"), read("m/d/data")
-        with ThreadPoolExecutor() as pool:
-            loading = pool.submit(load)
-            new = mount("--replace")
-            stop.set(), loading.result()
+        (new, _), before = waiting("--replace-timeout", "10m"), os.stat("m").st_dev
         with open("m/d/lock") as lock, raises(errno.EWOULDBLOCK):
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         writer("os.rename('m/d/new', 'm/d/private'); os.write(fd, b'2'); os.close(fd)")
@@ -65,9 +65,10 @@ fn jobs_go_on_and_publish_across_a_replacement() {
             assert job.returncode == 0, job.args
         assert sorted(os.listdir("m/d")) == ["data", "lock", "moved", "output", "private", "relative", "t"]
         assert [read(f"m/d/{it}") for it in ("output", "moved", "relative", "private")] == [b"12"] * 4
-        assert middle.wait(120) == 0 and old.poll() is None
+        assert os.stat("m").st_dev == before
         writer.kill(), locker.kill()
-        assert old.wait(120) == 0 and read("m/d/output") == b"12"
+        assert new.stdout.readline() and old.wait(120) == 0
+        assert read("m/d/output") == b"12" and entries() == 1
         new.terminate()
         assert new.wait() == 0 and entries() == 0
     "#;
@@ -76,36 +77,90 @@ fn jobs_go_on_and_publish_across_a_replacement() {
 }
 
 #[test]
-fn the_old_mount_stays_for_each_kind_of_holder() {
+fn no_swap_falls_between_the_two_walks_of_an_open() {
+    let script = r#"
+        mounts = [mount()]
+        write("m/f", b"x")
+        def replace() -> None:
+            for _ in range(30):
+                mounts.append(mount("--replace", "--replace-timeout", "10m"))
+        during(replace, lambda: os.close(os.open("m/f", os.O_WRONLY)))
+        mounts[-1].terminate()
+        assert [it.wait(120) for it in mounts] == [0] * 31 and entries() == 0
+    "#;
+    run(ONE_REGION, "", script);
+}
+
+#[test]
+fn a_swap_waits_for_each_kind_of_holder_and_leaves_nothing_if_it_is_given_up() {
+    let script = r#"
+        old = mount()
+        os.mkdir("m/d"), os.mkdir("bound"), write("m/d/f", b"abc" * 1000), os.mkfifo("m/pipe")
+        def is_given_up(why: str) -> None:
+            before, process = os.stat("m").st_dev, start("--replace", "--replace-timeout", "1s")
+            said = process.communicate()[1]
+            assert process.returncode == 2 and why in said.splitlines()[-1], said
+            assert os.stat("m").st_dev == before and read("m/d/f")
+        for take in [
+            "os.chdir('m')",
+            "fd = os.open('m/d', os.O_PATH)",
+            "fd = os.open('m/pipe', os.O_RDWR)",
+            "fd = os.open('m/d/f', 0); ctypes.CDLL(None).mmap(None, 9, 1, 2, fd, 0); os.close(fd)",
+        ]:
+            holder = Process()
+            holder(take), is_given_up(f"in use by {holder('os.getpid()')} (python"), holder.kill()
+        subprocess.run(["mount", "--bind", "m/d", "bound"], check=True)
+        is_given_up("also mounted at")
+        (first, _), (second, _) = waiting(), waiting()
+        assert first.wait(120) == 2
+        second.terminate()
+        assert second.wait(120) == 2
+        subprocess.run(["umount", "bound"], check=True)
+        new = mount("--replace")
+        assert old.wait(120) == 0 and read("m/d/f")
+        subprocess.run(["umount", "m"], check=True)
+        assert new.wait(120) == 0 and entries() == 0
+    "#;
+    run(ONE_REGION, "", script);
+}
+
+#[test]
+fn a_swap_ends_at_once_if_the_old_mount_stops_or_crashes_under_its_job() {
+    let script = r#"
+        old = mount()
+        write("m/f", b"x")
+        for end in subprocess.Popen.terminate, subprocess.Popen.kill:
+            holder = Process()
+            holder("os.chdir('m')")
+            new, _ = waiting()
+            end(old), old.wait()
+            assert new.stdout.readline() and read("m/f") == b"x" and entries() == 1
+            old = new
+        old.terminate()
+        assert old.wait() == 0 and entries() == 0
+    "#;
+    run(ONE_REGION, "", script);
+}
+
+#[test]
+fn a_container_goes_on_in_the_old_mount_which_gives_up_its_address() {
     let script = r#"
         with socket.create_server(("127.0.0.1", 0)) as free:
             address = f"127.0.0.1:{free.getsockname()[1]}"
-        mounts = [mount("--metrics", address)]
-        os.mkdir("m/d"), os.mkdir("bound"), write("m/d/f", b"abc" * 1000), tidewater("snapshot", "create", "/d", "s")
-        mapping = "libc = ctypes.CDLL(None); fd = os.open('m/.snapshots/s/f', 0); libc.mmap(None, 9, 1, 2, fd, 0); os.close(fd)"
-        holds = [
-            ("os.chdir('m')", "read('d/f')"),
-            ("fd = os.open('m/d', os.O_PATH)", "os.stat('f', dir_fd=fd).st_size"),
-            (mapping, "0"),
-            ("ctypes.CDLL(None).unshare(0x20000)", "read('m/d/f')"),
-        ]
-        holders = [Process() for _ in holds]
-        for holder, (take, _) in zip(holders, holds):
-            holder(take), mounts.append(mount("--replace", "--metrics", address))
-        subprocess.run(["mount", "--bind", "m/d", "bound"], check=True)
-        mounts += [mount("--replace", "--metrics", address) for _ in range(2)]
-        # The others have had more time to find themselves deserted than this one, which is.
-        assert mounts[-2].wait(120) == 0
-        assert [it.poll() for it in mounts[:-2]] == [None] * 5
-        [holder(use) for holder, (_, use) in zip(holders, holds)], read("bound/f")
-        [it.kill() for it in holders], subprocess.run(["umount", "bound"], check=True)
-        assert [it.wait(120) for it in mounts[:-1]] == [0] * 6
+        old = mount("--metrics", address)
+        job = shell(f"exec unshare --mount sh -c 'cd {top}; echo; read go; exec echo whole > tmp'")
+        new = mount("--replace", "--metrics", address)
         def is_the_newest() -> bool:
-            write("m/d/g", b"x")
+            write("m/g", b"x")
             with contextlib.suppress(OSError):
                 return metrics(address)("mount_saves_total") > 0
         eventually(is_the_newest)
-        mounts[-1].terminate(), mounts[-1].wait()
+        assert old.poll() is None
+        job.communicate(b"\n")
+        assert job.returncode == 0 and old.wait(120) == 0
+        os.rename("m/tmp", "m/final")
+        assert read("m/final") == b"whole\n"
+        new.terminate(), new.wait()
     "#;
     run(ONE_REGION, "", script);
 }

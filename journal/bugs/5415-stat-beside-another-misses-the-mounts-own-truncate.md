@@ -1,0 +1,13 @@
+# 5415: a `stat` beside another missed the mount's own `truncate`
+
+**Found by** the review of b8b6e82a.
+
+**How it showed.** Under `--cache`, 241 of 500 times a process's next `stat` showed the old length.
+
+**Cause.** The first `stat` to meet an outdated inode took the mark off and walked again. Others came to that inode until the name had been replaced.
+
+**Fix.** The mark stays, and a lookup that finds another file sets it too. A second try is known by its thread.
+
+**Cost.** None.
+
+**Test.** `5415-stat-beside-another-misses-the-mounts-own-truncate.py`.
