@@ -4,6 +4,7 @@
 //! reaches it is answered as by default. It never takes a name back: that needs the directory's lock, which a write holds
 //! while it waits for the cluster. It does take attributes back, which needs no lock.
 
+use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -23,8 +24,8 @@ const RECEIPT_SLACK: Duration = Duration::from_millis(100);
 /// How many rows of listings `--cache-all` keeps, which is some 48 MB. A guess.
 const MAX_ROWS: u64 = 300_000;
 
-/// Far above the threads that can be between two walks at a time.
-const MAX_SECOND_STATS: usize = 4096;
+/// A thread that is killed between two walks never comes back. A guess, above any lookup.
+const SECOND_STAT_WITHIN: Duration = Duration::from_secs(30);
 
 pub struct Cache {
     pub time: Duration,
@@ -34,7 +35,7 @@ pub struct Cache {
     /// have the directory open, and could move one of them to another instant's rows halfway.
     pages: Option<quick_cache::sync::Cache<DirId, (Asked, Arc<Listing>), Rows>>,
     /// The threads whose `stat` has been told to walk again, each with the inode that this has come to so far.
-    pub second_stats: quick_cache::sync::Cache<Pid, Ino>,
+    second_stats: Mutex<HashMap<Pid, (Ino, Instant)>>,
     /// Set once it is mounted.
     pub kernel: OnceLock<Notifier>,
 }
@@ -78,7 +79,7 @@ impl Cache {
             time,
             kernel_checks,
             pages,
-            second_stats: quick_cache::sync::Cache::new(MAX_SECOND_STATS),
+            second_stats: Mutex::default(),
             kernel: OnceLock::new(),
         })
     }
@@ -120,6 +121,23 @@ impl Cache {
         if had_attributes {
             self.expire_attributes(ino);
         }
+    }
+
+    /// Notes that the thread's `stat` is on its second try, and has come to `ino`.
+    pub fn expect_second_stat(&self, thread: Pid, ino: Ino) {
+        self.second_stats.lock().insert(thread, (ino, Instant::now()));
+    }
+
+    pub fn take_second_stat(&self, thread: Pid) -> Option<Ino> {
+        self.second_stats.lock().remove(&thread).map(|it| it.0)
+    }
+
+    /// The kernel must not keep the attributes of such an inode. That `stat` would end with no request, and the thread's
+    /// next one would pass for a second try.
+    pub fn awaits_second_stat(&self, ino: Ino) -> bool {
+        let mut stats = self.second_stats.lock();
+        stats.retain(|_, it| it.1.elapsed() < SECOND_STAT_WITHIN);
+        stats.values().any(|it| it.0 == ino)
     }
 
     /// Has a `stat` that comes to `ino` by a kept name walk again.

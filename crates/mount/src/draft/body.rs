@@ -201,13 +201,21 @@ impl Body {
         }
     }
 
-    /// When the oldest upload began that has the only copy of any of its bytes.
-    pub fn oldest_needed_upload(&self) -> Option<Time> {
-        let born = |(_, backing)| match backing {
-            Backing::Sent(_, spans) => Some(spans.file().born()),
+    /// When the oldest upload began that has stored any of its bytes, and the range in which all such bytes lie.
+    pub fn uploaded(&self) -> Option<(Time, Range<u64>)> {
+        let sent = |(range, backing): (&Range<u64>, &Backing)| match backing {
+            Backing::Sent(_, spans) => Some((spans.file().born(), range.clone())),
             Backing::Base => None,
         };
-        self.unspooled().into_iter().filter_map(born).min()
+        self.backing.iter().filter_map(sent).reduce(|a, b| (a.0.min(b.0), a.1.start..b.1.end))
+    }
+
+    /// Has the spool keep its copies of what has been uploaded, since the cluster is about to erase that.
+    pub fn rely_on_copies(&mut self) {
+        for range in self.spooled() {
+            self.spool.keep_copy(self.in_spool(range.start)..self.in_spool(range.end));
+            self.backing.remove(range);
+        }
     }
 
     pub fn needs_base(&self) -> bool {

@@ -547,6 +547,11 @@ impl Spool {
         self.spare.remove(range);
     }
 
+    /// Makes a range that it has no longer spare.
+    pub fn keep_copy(&mut self, range: Range<u64>) {
+        self.spare.remove(range);
+    }
+
     /// Makes a range spare. It leaves memory, and is kept in the file only if there is plenty of room.
     pub async fn release(&mut self, range: Range<u64>) {
         self.spare.insert(range);

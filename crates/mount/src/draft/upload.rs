@@ -351,7 +351,7 @@ impl Draft {
     }
 
     /// Frees the memory of a writer that has paused. And the cluster erases the spans of a file that stays unsaved, so
-    /// those of which the spool has no copy are stored anew in good time.
+    /// they are stored anew in good time. The spool's copy is no reason to wait: it goes when the room is needed.
     pub async fn tend_upload(self: Arc<Draft>) {
         let Ok(_alone) = self.tending.try_lock() else { return };
         Box::pin(self.insure()).await;
@@ -362,10 +362,16 @@ impl Draft {
         body.spool.settle_copies(0).await;
         let client = &self.draft_table.client;
         let is_old = |born: Time| client.now().since(born) >= client.map().care.abandon_after / 2;
-        if body.oldest_needed_upload().is_some_and(is_old) {
-            let run = Run { range: 0..self.size(), stray_bytes: 0 };
-            (upload.run, upload.stream) = (Some(run), None);
+        if let Some((_, sent)) = body.uploaded().filter(|it| is_old(it.0)) {
+            // The run goes on where it is. The file may be longer, by a hole or by saved bytes.
+            let run = upload.run.take().map_or(sent.clone(), |it| it.range);
+            let range = run.start.min(sent.start)..run.end.max(sent.end);
+            (upload.run, upload.stream) = (Some(Run { range, stray_bytes: 0 }), None);
             upload.advance(&self, body, true).await;
+            if upload.stream.is_none() {
+                body.spool.settle_copies(0).await;
+                body.rely_on_copies();
+            }
         } else if upload.stream.is_some() {
             upload.advance(&self, body, false).await;
         }
