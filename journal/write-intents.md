@@ -8,7 +8,7 @@ So `job > tmp; mv tmp final` could publish a part, or an earlier run's file: bug
 ## The rule
 
 Before a change is answered, the spool has either the bytes with a note, from which the next mount saves them, or an *intent*, which names the version that lacks them. A save takes the intent away.
-It is in force once a save has failed unheard, or its mount has ended. A new private file needs none, since no name holds anything of it, so a plain create costs nothing more.
+It is in force once its mount has ended, and at the same mount point as soon as a save has failed unheard. A new private file needs none, since no name holds anything of it, so a plain create costs nothing more.
 
 ## Where an intent is kept
 
@@ -19,6 +19,7 @@ It is in force once a save has failed unheard, or its mount has ended. A new pri
 | **A symbolic link for each name** | Chosen. It is made in one call, and its text is in the inode |
 
 Mounts of one machine often share a spool, and a log that one of them writes must stay movable on the others. So the link has its mount's process id and start time, and counts only once that process has gone. A lock would have taken a descriptor for each file.
+At first a failed save counted on all of them at once. An appender that lost a race on one mount then barred the rotation of its log on another, which `an_open_succeeds_whatever_another_mount_does_to_the_file_meanwhile` showed.
 
 **Where it gives way.** A spool that hangs, or has no free inode, fails no write for the sake of an intent. The mount then knows it only in memory until the spool takes it. An output is marked in the cluster all the same.
 Two mounts of one spool that write one name at the same time share one link, and the first save takes it away.
@@ -35,4 +36,14 @@ A note is replaced by a rename, which takes room and about ten system calls. To 
 
 ## What it costs
 
-COSTS
+Lines of 80 bytes from one writer, in a development build, with the spool on ext4, on a machine with ten times as many busy threads as cores. "In memory" is the same build under a lock, where no note is written.
+
+| Three runs each | Lines a second | The mount's CPU for a line |
+|---|---|---|
+| In memory | 5,504, 4,508 and 2,840 | 17, 23 and 30 µs |
+| Noted | 494, 667 and 712 | 165, 137 and 126 µs |
+
+So the postscript is not as cheap as we had guessed. We take most of it to be the two hand-overs between threads, which that load makes slow, but have not measured that.
+To write on the thread that has taken the request would spare them, and let a spool that hangs stop the whole mount again ([2303](bugs/2303-a-hung-spool-stopped-the-mount.md)).
+
+A change to a saved file costs one `symlink` and one `unlink` for each save, and a redirection onto one also costs a write to the cluster. Those were not timed.

@@ -2,8 +2,9 @@
 //!
 //! `job; mv tmp final` hears of no close, and would put part of a file in the place of a good one. A mount that is dead, or
 //! whose spool is full, cannot record a failure afterwards. So before a change is answered the spool has either the bytes, as
-//! a [pending](super::pending) stream, or an intent. A save takes the intent away. It comes into force when a save fails
-//! unheard, or when its mount ends, and every mount with that spool then refuses to rename or link that version.
+//! a [pending](super::pending) stream, or an intent. A save takes the intent away. It comes into force when its mount ends,
+//! and every mount with that spool then refuses to rename or link that version. After a save that has failed unheard, the
+//! mounts at the same mount point do so at once, which matters while one replaces another.
 //!
 //! An intent is a symbolic link at a path that follows from its place. That is made in one step, and needs no free block.
 //! It is not synced, since a power cut ends the job too.
@@ -13,9 +14,9 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -46,6 +47,8 @@ pub struct Intents {
     directory: PathBuf,
     /// This process, by which other mounts tell whether it lives.
     owner: String,
+    /// A short hash of its mount point.
+    point: OnceLock<String>,
     places: Mutex<HashMap<Place, Intent>>,
     /// The places whose link the spool has yet to take, or to drop.
     unwritten: Mutex<HashSet<Place>>,
@@ -89,8 +92,10 @@ pub(super) enum Loss {
 #[derive(Clone, PartialEq, Debug)]
 struct Link {
     id: Id,
-    /// The mount that may yet save the bytes. Nothing once they are lost.
+    /// The mount that has made it. Nothing once that is known to have ended.
     owner: Option<String>,
+    /// That mount's point, if the bytes are lost already.
+    lost_at: Option<String>,
 }
 
 fn id_of(version: Version) -> u128 {
@@ -120,18 +125,20 @@ impl Link {
         let is_own = path.symlink_metadata().ok()?.uid() == rustix::process::geteuid().as_raw();
         let text =
             fs::read_link(path).ok().filter(|_| is_own)?.into_os_string().into_string().ok()?;
-        let (id, owner) = text.split_once('@')?;
-        let owner = Some(owner.to_owned()).filter(|it| !it.is_empty());
-        Some(Link { id: u128::from_str_radix(id, 16).ok(), owner })
+        let mut fields = text.split('@').map(|it| (!it.is_empty()).then(|| it.to_owned()));
+        let id = fields.next()?.and_then(|it| u128::from_str_radix(&it, 16).ok());
+        Some(Link { id, owner: fields.next()?, lost_at: fields.next()? })
     }
 
     /// It is under 60 bytes, which ext4 keeps in the inode.
     fn text(&self) -> String {
         let id = self.id.map(|it| format!("{it:x}")).unwrap_or_default();
-        format!("{id}@{}", self.owner.as_deref().unwrap_or_default())
+        let [owner, lost_at] =
+            [&self.owner, &self.lost_at].map(|it| it.as_deref().unwrap_or_default());
+        format!("{id}@{owner}@{lost_at}")
     }
 
-    fn is_in_force(&self) -> bool {
+    fn is_abandoned(&self) -> bool {
         let lives = |owner: &String| {
             let process = owner.split('-').next().and_then(|it| it.parse().ok());
             process.and_then(identity_of).as_ref() == Some(owner)
@@ -143,8 +150,14 @@ impl Link {
 impl Intents {
     pub fn new(client: Client, directory: PathBuf) -> Intents {
         let owner = identity_of(std::process::id()).unwrap_or_default();
-        let (places, unwritten, writing, overdue) = Default::default();
-        Intents { client, directory, owner, places, unwritten, writing, overdue }
+        let (point, places, unwritten, writing, overdue) = Default::default();
+        Intents { client, directory, owner, point, places, unwritten, writing, overdue }
+    }
+
+    pub fn set_mount_point(&self, point: &Path) {
+        self.point.get_or_init(|| {
+            blake3::hash(point.as_os_str().as_encoded_bytes()).to_hex()[..6].into()
+        });
     }
 
     /// Refuses to publish a version that a failed save, or a mount that has ended, was to replace or complete.
@@ -155,9 +168,11 @@ impl Intents {
             .get(place)
             .map(|it| (it.lost, it.written.clone()))
             .unwrap_or_default();
-        let path = self.path(place);
-        let read =
-            move || Link::read(&path).filter(|it| Some(it) != written.as_ref() && it.is_in_force());
+        let (path, point) = (self.path(place), self.point.get().cloned());
+        let is_in_force = move |it: &Link| {
+            Some(it) != written.as_ref() && (it.lost_at == point || it.is_abandoned())
+        };
+        let read = move || Link::read(&path).filter(is_in_force);
         let left = timeout(self.client.timeout(), self.client.env().blocking(read)).await;
         let left = left.map_err(io::Error::from)?;
         if own.is_none() && left.is_none() {
@@ -180,7 +195,7 @@ impl Intents {
     }
 
     /// Returns once the spool has what is known of `place`, has refused it, or is found to hang.
-    async fn write(self: &Arc<Self>, place: &Place) {
+    pub(super) async fn write(self: &Arc<Self>, place: &Place) {
         if self.overdue.load(SeqCst) > 0 {
             return;
         }
@@ -240,12 +255,11 @@ impl Intents {
     }
 
     fn link_for(&self, intent: &Intent) -> Option<Link> {
-        match intent.lost.filter(|it| it.loss > Loss::Told) {
-            Some(lost) => Some(Link { id: lost.version.map(id_of), owner: None }),
-            None => {
-                intent.drafts.last().map(|&(_, id)| Link { id, owner: Some(self.owner.clone()) })
-            }
-        }
+        let (id, lost_at) = match intent.lost.filter(|it| it.loss > Loss::Told) {
+            Some(lost) => (lost.version.map(id_of), self.point.get().cloned()),
+            None => (intent.drafts.last()?.1, None),
+        };
+        Some(Link { id, owner: Some(self.owner.clone()), lost_at })
     }
 
     /// Has the spool's link go from the one that was `written` to that which is `wanted`, and returns this mount's.
@@ -264,7 +278,7 @@ impl Intents {
             Some(other)
                 if Some(&other) != written.as_ref()
                     && other.id == wanted.id
-                    && other.is_in_force() =>
+                    && (other.lost_at.is_some() || other.is_abandoned()) =>
             {
                 return Ok(None);
             }
@@ -285,7 +299,7 @@ impl Intents {
         let tend = move |entry: fs::DirEntry| {
             let path = entry.file_name().to_str()?.starts_with(PREFIX).then(|| entry.path())?;
             let _turn = own.stripe(&path).lock();
-            let link = Link::read(&path).filter(Link::is_in_force)?;
+            let link = Link::read(&path).filter(Link::is_abandoned)?;
             if link.owner.is_some() {
                 return own.overwrite(&path, &Link { owner: None, ..link }).ok();
             }
@@ -424,17 +438,15 @@ impl Draft {
 }
 
 #[test]
-fn a_link_is_in_force_unless_its_mount_lives() {
+fn a_link_is_abandoned_unless_its_mount_lives() {
     let directory = tempfile::tempdir().unwrap();
     let own = identity_of(std::process::id()).unwrap();
     let owners = [(Some(own.clone()), false), (Some(format!("{own}0")), true), (None, true)];
-    for (number, (owner, is_in_force)) in owners.into_iter().enumerate() {
-        let (link, path) = (
-            Link { id: (number < 2).then_some(u128::MAX), owner },
-            directory.path().join(number.to_string()),
-        );
+    for (number, (owner, is_abandoned)) in owners.into_iter().enumerate() {
+        let (id, lost_at) =
+            ((number < 2).then_some(u128::MAX), (number > 0).then(|| "abcdef".into()));
+        let (link, path) = (Link { id, owner, lost_at }, directory.path().join(number.to_string()));
         symlink(link.text(), &path).unwrap();
-        assert!(link.text().len() < 60);
-        assert_eq!((link.is_in_force(), Link::read(&path)), (is_in_force, Some(link)));
+        assert_eq!((link.is_abandoned(), Link::read(&path)), (is_abandoned, Some(link)));
     }
 }

@@ -62,6 +62,10 @@ impl Draft {
             outcome = outcome.map_err(|error| self.fail_close(&mut work, (thread, handle), error));
         }
         self.until_marked(&mut work).await;
+        if let Some(place) = self.place().filter(|_| outcome.is_err()) {
+            // The mount may be replaced as soon as the writer has exited.
+            Box::pin(self.draft_table.intents.write(&place)).await;
+        }
         self.writers.lock().closed_by(thread, outcome.is_err());
         told.and(outcome)
     }

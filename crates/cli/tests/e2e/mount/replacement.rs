@@ -63,7 +63,7 @@ fn jobs_go_on_and_publish_across_a_replacement() {
         for job in jobs:
             job.communicate(b"\n")
             assert job.returncode == 0, job.args
-        assert sorted(os.listdir("m/d")) == ["data", "lock", "moved", "output", "private", "relative", "t"]
+        assert sorted(os.listdir("m/d")) == ["data", "lock", "moved", "output", "private", "relative"]
         assert [read(f"m/d/{it}") for it in ("output", "moved", "relative", "private")] == [b"12"] * 4
         assert os.stat("m").st_dev == before
         writer.kill(), locker.kill()
