@@ -49,6 +49,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [mount-creates-from-afar](mount-creates-from-afar.md): waiting before the directory's lock
 - [mount-wait-for-primary](mount-wait-for-primary.md): waiting out an outage
 - [mount-replace](mount-replace.md): replacing a mount under its jobs
+- [write-intents](write-intents.md): noting that a file is unfinished before its mount can die
 - [watching-and-finding](watching-and-finding.md): a cursor that outlives promotions, and an index that only large directories pay for
 - [longer-rounds](longer-rounds.md): rounds of up to 2 ms, the profile of a read, and five ideas that gained nothing
 - [cold-reads](cold-reads.md): why an aged cluster took 5.5 requests a call

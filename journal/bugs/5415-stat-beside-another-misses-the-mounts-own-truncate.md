@@ -9,6 +9,7 @@
 **Fix.** The mark stays, and a lookup that finds another file sets it too. A second try is known by its thread.
 
 **What failed.** That left 39 of 500. Another thread's answer could give the kernel the attributes between a second walk and its `stat`, which then ended unseen, and the next one passed for it. So no attributes are kept of an inode that a second try is on its way to.
+That left 3 of 500: a lookup that the change had overtaken still took the mark off. It now only ends the name's lifetime.
 
 **Cost.** None.
 

@@ -1,13 +1,13 @@
-# 6025: `--cache-all` lists a directory that a stranger may not search
+# 6025: `--cache-all` listed a directory that a stranger may not search
 
-**Open.** No fix has been tried.
+**Found by** a tester of the mount.
 
-**Found by** a tester of the clients.
+**How it showed.** A stranger got the names in a directory of mode 744 once root had listed it.
 
-**Shows.** The stranger is refused at first, as on a default mount, and then gets the names (R9). A local disk would show them too.
+**Cause.** Linux checks only the right to read, and a listing that the mount keeps asks the cluster nothing.
 
-**Cause, by reading.** Linux checks only the right to read at `opendir`, and then serves the kept listing without asking the mount (`mount/src/fs/directories.rs`).
+**Fix.** On such a mount `opendir` also checks the right to search.
 
-**Fix left to try.** Let the kernel keep a listing only for a caller who may search the directory.
+**Cost.** None.
 
-**Test.** `6025-cache-all-lists-a-directory-that-a-stranger-may-not-search.py` is expected to fail.
+**Test.** `6025-cache-all-lists-a-directory-that-a-stranger-may-not-search.py`.
