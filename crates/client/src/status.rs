@@ -125,7 +125,7 @@ impl Client {
         call: &C,
     ) -> Option<C::Reply> {
         let peer = self.peers().node(id, &map.nodes[&id].address);
-        peer.call_within(TIMEOUT.min(self.timeout), call).await.ok()
+        peer.call_unless_dead(TIMEOUT.min(self.timeout), call).await.ok()
     }
 
     /// Like [`Client::sync`], and also waits until the contents of the files that the primary had

@@ -1,6 +1,7 @@
 //! Where the other nodes listen, and the connections to them.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU8;
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use tidewater_net::{Peer, Peers};
@@ -9,7 +10,7 @@ use tidewater_protocol::NodeId;
 use crate::Config;
 
 /// Envelopes have a connection to themselves, so that a beat never queues behind forwarded calls.
-const ENVELOPE_LANE: u8 = u8::MAX;
+const ENVELOPE_LANE: NonZeroU8 = NonZeroU8::MAX;
 
 /// So have the asks that confirm reads, so that they never queue behind entries or snapshots.
 pub const ASK_LANE: u8 = u8::MAX - 1;
@@ -28,7 +29,9 @@ impl Addresses {
     }
 
     pub fn set(&self, node: NodeId, address: &str) {
-        self.known.write().insert(node, self.peers.node(node, address).lane(ENVELOPE_LANE));
+        self.known
+            .write()
+            .insert(node, self.peers.node(node, address).consensus_lane(ENVELOPE_LANE));
     }
 
     pub fn of(&self, node: NodeId) -> Option<Peer> {

@@ -1,4 +1,6 @@
 //! The one task that feeds a node its events, and carries out what it asks for.
+//!
+//! It runs in a pool of threads that serve no client, so a voter's silence means a stall, and never a queue of calls.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -56,11 +58,20 @@ impl<M: Machine> Driver<M> {
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // The first patient proposal is held here. The others stay in their queue, and wake nobody.
         let (mut waiting, mut timer) = (None, pin!(sleep(TICK)));
+        let env = self.env.clone();
+        let mut stall = pin!(env.until_calls_stall());
         loop {
             let (mut tick_is_due, round_in) = (false, self.node.next_round_in());
             let (mut check_is_due, mut is_round_due, mut first_request) = (false, false, None);
             tokio::select! {
                 biased;
+                // A node that serves nobody must not go on leading. It falls silent, as if it were paused.
+                resumed = &mut stall => {
+                    tracing::warn!("the threads that serve calls stand still");
+                    resumed.await;
+                    stall.set(env.until_calls_stall());
+                    continue;
+                }
                 _ = ticks.tick() => tick_is_due = true,
                 _ = checks.tick(), if self.node.wants_checks() => check_is_due = true,
                 () = &mut timer, if waiting.is_some() => is_round_due = true,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_kv::{KvError, Overlay, State};
-use tidewater_net::{Env, Peers, Router, Task};
+use tidewater_net::{Env, Peers, Pool, Router, Task};
 use tidewater_protocol::node::{Committed, Marks, Trust};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::transition::LogExtent;
@@ -93,8 +93,9 @@ impl<M: Machine> Host<M> {
         let (patient, queued_patient) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (envelopes, queued_envelopes) = mpsc::channel(MAX_QUEUED_ENVELOPES);
         let (report, fault) = watch::channel(None);
-        let driver = Driver::new(env.clone(), node, disks, addresses.clone());
-        env.spawn(async move {
+        let apart = env.in_pool(Pool::Consensus);
+        let driver = Driver::new(apart.clone(), node, disks, addresses.clone());
+        apart.spawn(async move {
             if let Err(fault) = driver.run(queued_requests, queued_patient, queued_envelopes).await
             {
                 tracing::error!(%fault, "the replicas have stopped");
@@ -120,10 +121,14 @@ impl<M: Machine> Host<M> {
     /// Adds the handlers for what other hosts send.
     pub fn routes(&self, router: &mut Router) {
         let (bulletin, boot) = (self.0.shared.bulletin.clone(), self.0.boot);
-        router.on(&(), move |(), _, ask: Ask| std::future::ready(Ok(bulletin.answer(boot, ask))));
+        router.on(&(), move |(), context, ask: Ask| {
+            context.line.move_to_consensus();
+            std::future::ready(Ok(bulletin.answer(boot, ask)))
+        });
         let envelopes = self.0.envelopes.clone();
         router.on_notice(move |context, envelope: Envelope| {
             if let Role::Meta(from) = *context.role {
+                context.line.move_to_consensus();
                 // If the queue is full the envelope is dropped. The sender repeats whatever matters.
                 drop(envelopes.try_send((from, envelope)));
             }

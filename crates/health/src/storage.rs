@@ -48,7 +48,7 @@ impl Storage {
             // A storage node does not know `Status`, and saying so is answer enough. Only an admin gets
             // its vitals, for which it has to wait for its disks.
             let (status, vitals, copy_rate) = tokio::join!(
-                peer.call_within(TIMEOUT, &Status),
+                peer.call_unless_dead(TIMEOUT, &Status),
                 peer.call_within(TIMEOUT, &Vitals),
                 peer.call_within(TIMEOUT, &GetCopyRate)
             );

@@ -4,18 +4,26 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
+use futures::FutureExt;
 use tidewater_protocol::upgrade::Release;
 use tidewater_protocol::{Date, PrimaryEpoch};
 use tokio::sync::oneshot;
 
-use crate::tls::{Notary, RealPlatform, Solo};
-use crate::{ClusterFile, ConfigError, JobTimes, Platform, Revocations};
+use crate::tls::{Notary, Pools, RealPlatform};
+use crate::{ClusterFile, ConfigError, JobTimes, Platform, Pool, Revocations};
+
+/// The threads that serve calls have stalled once they have got through nothing for so many looks, this far apart. That is
+/// about when clients leave a silent node.
+const STALL_LOOKS: u32 = 5;
+const STALL_LOOK_GAP: Duration = Duration::from_millis(200);
 
 /// The machine that this code runs on, real or simulated. Cheap to clone.
 #[derive(Clone)]
 pub struct Env {
     platform: Arc<dyn Platform>,
+    pool: Pool,
     revocations: Arc<Revocations>,
     epoch: Arc<AtomicU16>,
     release: Arc<Release>,
@@ -26,6 +34,7 @@ impl Env {
     pub fn new(platform: Arc<dyn Platform>) -> Env {
         Env {
             platform,
+            pool: Pool::Calls,
             revocations: Arc::default(),
             epoch: Arc::default(),
             release: Release::own().into(),
@@ -37,19 +46,20 @@ impl Env {
     /// # Panics
     /// Outside a tokio runtime. The handle itself can then be used from any thread.
     pub fn real(file: &ClusterFile) -> Result<Env, ConfigError> {
-        Env::real_with(file, None)
+        Env::real_with(file, Pools::shared())
     }
 
-    /// Like [`Env::real`], for a node, which has its runtime to itself. Its tasks keep to one thread while one is enough.
+    /// Like [`Env::real`], for a node, which has its runtime to itself. Each [`Pool`] has its own threads, and keeps to one while one is enough.
     pub fn for_node(file: &ClusterFile) -> Result<Env, ConfigError> {
-        Env::real_with(file, Solo::start(tokio::runtime::Handle::current()))
+        Env::real_with(file, Pools::of_node())
     }
 
-    fn real_with(file: &ClusterFile, solo: Option<Arc<Solo>>) -> Result<Env, ConfigError> {
+    fn real_with(file: &ClusterFile, pools: Pools) -> Result<Env, ConfigError> {
         let revocations = Arc::new(Revocations::checked_by(Notary(file.clone())));
         revocations.add(&file.revoked()?);
         Ok(Env {
-            platform: Arc::new(RealPlatform::new(file, revocations.clone(), solo)?),
+            platform: Arc::new(RealPlatform::new(file, revocations.clone(), pools)?),
+            pool: Pool::Calls,
             revocations,
             epoch: Arc::default(),
             release: Release::own().into(),
@@ -61,6 +71,28 @@ impl Env {
         Env { release: release.into(), ..self }
     }
 
+    /// The same machine, for tasks that are to run in `pool`.
+    pub fn in_pool(&self, pool: Pool) -> Env {
+        Env { pool, ..self.clone() }
+    }
+
+    /// Returns if the threads of [`Pool::Calls`] stand still, as in a deadlock, with a task that ends once they go on. A queue,
+    /// however long, is no stall. The caller must run in another pool.
+    pub async fn until_calls_stall(&self) -> Task {
+        let calls = self.in_pool(Pool::Calls);
+        let (mut canary, mut busy_time, mut looks) = (calls.spawn_owned(async {}), None, 0);
+        while looks < STALL_LOOKS {
+            tokio::time::sleep(STALL_LOOK_GAP).await;
+            let has_run = (&mut canary).now_or_never().is_some();
+            if has_run {
+                canary = calls.spawn_owned(async {});
+            }
+            let has_worked = busy_time.replace(self.platform.busy_time()) != busy_time;
+            looks = if has_run || has_worked { 0 } else { looks + 1 };
+        }
+        canary
+    }
+
     /// The build that this process runs.
     pub fn release(&self) -> &Release {
         &self.release
@@ -68,7 +100,7 @@ impl Env {
 
     /// Runs a task until it ends by itself.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.platform.spawn(Box::pin(task));
+        self.platform.spawn(self.pool, Box::pin(task));
     }
 
     /// Runs a task until it ends or its handle is dropped.
@@ -107,7 +139,7 @@ impl Env {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Task<T> {
         let (result, handle) = oneshot::channel();
-        self.platform.spawn_timed(times, Box::new(move || drop(result.send(work()))));
+        self.platform.spawn_timed(self.pool, times, Box::new(move || drop(result.send(work()))));
         Task(Some(handle))
     }
 

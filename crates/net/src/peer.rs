@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU8;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,10 @@ use crate::datagram::{Direct, MAX_REPLY_BYTES, News, Outgoing, SentRead, Ticket}
 use crate::link::{
     Expected, Link, PING_INTERVAL, Place, PushHandler, SILENCE, STARVED_SILENCE, Way,
 };
-use crate::{Env, Frame, FrameKind, Task};
+use crate::{Env, Frame, FrameKind, Pool, Task};
+
+/// See [`Peer::call_unless_dead`]. A guess.
+const BUSY_PATIENCE: u32 = 10;
 
 /// A pool of connections, each made when it is first used. Clones share the pool.
 #[derive(Clone)]
@@ -90,7 +94,7 @@ impl Peers {
                 links: Mutex::default(),
                 channel_task: Mutex::default(),
             };
-            let peer = Arc::new(lanes).lane(0);
+            let peer = Arc::new(lanes).lane(0, Pool::Calls);
             peers.push(peer.clone());
             peer
         })
@@ -109,7 +113,7 @@ struct Lanes {
 }
 
 impl Lanes {
-    fn lane(self: &Arc<Self>, lane: u8) -> Peer {
+    fn lane(self: &Arc<Self>, lane: u8, pool: Pool) -> Peer {
         let mut links = self.links.lock();
         let (link, _) = links.entry(lane).or_insert_with(|| {
             let link = Arc::new(Link::new(
@@ -119,7 +123,7 @@ impl Lanes {
                 self.max_silence,
                 self.audience.clone(),
             ));
-            (link.clone(), self.env.spawn_owned(link.run()))
+            (link.clone(), self.env.in_pool(pool).spawn_owned(link.run()))
         });
         Peer { lanes: self.clone(), link: link.clone() }
     }
@@ -136,7 +140,15 @@ impl Peer {
     /// A separate connection to the same server, so that bulk bytes do not delay small calls, or
     /// so that a copy can use several streams. [`Peers`] hands out lane 0.
     pub fn lane(&self, lane: u8) -> Peer {
-        self.lanes.lane(lane)
+        self.lanes.lane(lane, Pool::Calls)
+    }
+
+    /// A lane above 0 that is served in [`Pool::Consensus`] at both ends, so that no load silences it. While the server is
+    /// heard there, it does not count as silent on lane 0.
+    pub fn consensus_lane(&self, lane: NonZeroU8) -> Peer {
+        let peer = self.lanes.lane(lane.get(), Pool::Consensus);
+        self.lane(0).link.set_witness(|| peer.link.clone());
+        peer
     }
 
     /// A lane above 0 for bytes that may fill the network. TCP then starves some connections for
@@ -225,6 +237,26 @@ impl Peer {
         call: &C,
     ) -> impl Future<Output = Result<C::Reply, RpcError>> + Send + use<C> {
         tokio::time::timeout(time_limit, self.call(call)).unwrap_or_else(|_| Err(RpcError::Lost))
+    }
+
+    /// Like [`Peer::call_within`], for a call that changes nothing and whose caller takes a failure for a death. A server
+    /// that does not answer in time, but then shakes hands as quickly, is only busy, and gets ten times as long.
+    pub async fn call_unless_dead<C: Call>(
+        &self,
+        time_limit: Duration,
+        call: &C,
+    ) -> Result<C::Reply, RpcError> {
+        match self.call_within(time_limit, call).await {
+            Err(RpcError::Lost) if self.is_connected() => {}
+            answer => return answer,
+        }
+        let Lanes { env, address, expected, .. } = &*self.lanes;
+        let anew = Peers::patient(env.clone()).get(address, *expected);
+        let mut answer = pin!(anew.call_within(BUSY_PATIENCE * time_limit, call));
+        match tokio::time::timeout(time_limit, &mut answer).await {
+            Err(_) if anew.is_connected() => answer.await,
+            early => early.unwrap_or(Err(RpcError::Lost)),
+        }
     }
 
     /// Like [`Peer::call`], with raw bytes beside the call and beside the reply.

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -18,18 +19,35 @@ const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// The largest raw payload: a block of 40 MiB, and room for its checksums.
 pub const MAX_PAYLOAD_BYTES: usize = 41 << 20;
 
+/// The threads of a node that run one kind of task. No task queues behind those of another pool, so a node that is only busy
+/// does not fall silent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    /// Handlers, and all else that is not named below.
+    Calls,
+    /// The replicas' driver, and the connections between drivers.
+    Consensus,
+    /// TLS handshakes with dialers. Every task here is brief.
+    Handshakes,
+}
+
 /// Tasks, wall time, randomness and connections. Monotonic time is `tokio::time`.
 ///
 /// A platform has one credential, which it presents on every connection.
 pub trait Platform: Send + Sync + 'static {
     /// Runs a task until it ends or the process does.
-    fn spawn(&self, task: BoxFuture<'static, ()>);
+    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
+
+    /// For how long the threads of [`Pool::Calls`] have worked. It rises as they get through tasks, and not during one.
+    fn busy_time(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Runs work that may block, away from the threads that run tasks.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
 
     /// The same for one of a series of like jobs. While those are brief, it may save the change of threads.
-    fn spawn_timed(&self, _times: &JobTimes, work: Box<dyn FnOnce() + Send>) {
+    fn spawn_timed(&self, _pool: Pool, _times: &JobTimes, work: Box<dyn FnOnce() + Send>) {
         self.spawn_blocking(work);
     }
 

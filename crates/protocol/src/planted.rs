@@ -8,6 +8,8 @@
 pub enum Bug {
     /// A log entry is acknowledged before it is on the disk.
     AnswerBeforeFsync,
+    /// Consensus and handshakes wait for the threads that serve calls.
+    ConsensusBehindCalls,
     /// A node that may have an old disk votes at once.
     VoteWhileUnproven,
     /// A sound mark is taken for proof after a reboot, though the operator has not said to trust marks.

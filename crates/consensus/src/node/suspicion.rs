@@ -7,8 +7,7 @@
 //! On a machine that stalls its processes, an election costs more than it saves. So the timeout grows with this node's own
 //! stalls, and silence is no ground at all for a while after a suspect has turned out to be only slow.
 //!
-//! But a voter that *stutters*, and stands still again and again while this node runs, never reaches the timeout and yet holds up
-//! all its groups. So it is suspected sooner. Any suspect that comes back is on *probation*, and is handed no group for a while.
+//! A suspect that comes back is on *probation*, and is handed no group for a while.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,58 +37,15 @@ const LONGEST_STALL: Duration = Duration::from_secs(1);
 const STALL_COUNTS_FOR: Duration = Duration::from_secs(5);
 const FALSE_ALARM_COUNTS_FOR: Duration = Duration::from_secs(30);
 
-/// A voter that has been quiet for this many checks has *halted*. It stutters once it has halted so many times in a row, and
-/// run for no more than so many checks in between. Guesses, for a process that gets a tenth of every 100 ms.
-const HALT_CHECKS: u32 = 5;
-const STUTTER_HALTS: u32 = 3;
-const BRIEF_RUN_CHECKS: u32 = 3;
-
-/// A voter is steady again this many checks after a halt. Until then it is asked at every check, so that answers which are only
-/// long on their way come without a gap.
-const STEADY_CHECKS: u32 = 20;
-
 /// Checks go on for this many ticks after the last entry, by when heartbeats would have been missed.
 const WATCH_TICKS: u64 = 2 * SILENCE_TICKS;
-
-/// What the last checks have found of one voter.
-#[derive(Default)]
-struct Watch {
-    quiet_checks: u32,
-    /// How many halts have followed each other closely. Zero once it is steady.
-    halts: u32,
-    checks_since_halt: u32,
-}
-
-impl Watch {
-    fn handle_check(&mut self, is_in_touch: bool) {
-        self.quiet_checks = if is_in_touch { self.quiet_checks + 1 } else { 0 };
-        self.checks_since_halt = self.checks_since_halt.saturating_add(1);
-        if self.quiet_checks == HALT_CHECKS {
-            let has_run_briefly = self.checks_since_halt <= HALT_CHECKS + BRIEF_RUN_CHECKS;
-            self.halts = if has_run_briefly { self.halts.saturating_add(1) } else { 1 };
-        }
-        if self.is_halted() {
-            self.checks_since_halt = 0;
-        } else if self.checks_since_halt >= STEADY_CHECKS {
-            self.halts = 0;
-        }
-    }
-
-    fn is_halted(&self) -> bool {
-        self.quiet_checks >= HALT_CHECKS
-    }
-
-    fn stutters(&self) -> bool {
-        self.halts >= STUTTER_HALTS
-    }
-}
 
 /// Its times are by [`Clock::uptime`](crate::Clock::uptime).
 #[derive(Default)]
 pub struct Suspicion {
     watch_until_tick: u64,
     last_check: Option<Duration>,
-    watches: BTreeMap<NodeId, Watch>,
+    quiet_checks: BTreeMap<NodeId, u32>,
     longest_stall: Duration,
     stalled_at: Duration,
     lenient_until: Duration,
@@ -99,16 +55,15 @@ impl Suspicion {
     pub fn handle_entries(&mut self, tick: u64) {
         if tick >= self.watch_until_tick {
             self.last_check = None;
-            self.watches.values_mut().for_each(|watch| watch.halts = 0);
         }
         self.watch_until_tick = tick + WATCH_TICKS;
     }
 
     /// Must come before `links` hears of the envelope.
     pub fn handle_envelope(&mut self, links: &Links, from: NodeId, boot: u64) {
-        let Some(watch) = self.watches.get_mut(&from) else { return };
-        watch.quiet_checks = 0;
-        if links.is_suspect(from) && !watch.stutters() && links.boot_of(from) == Some(boot) {
+        let Some(checks) = self.quiet_checks.get_mut(&from) else { return };
+        *checks = 0;
+        if links.is_suspect(from) && links.boot_of(from) == Some(boot) {
             self.lenient_until = self.last_check.unwrap_or_default() + FALSE_ALARM_COUNTS_FOR;
         }
     }
@@ -116,7 +71,7 @@ impl Suspicion {
     fn handle_check(
         &mut self,
         links: &mut Links,
-        others: impl Iterator<Item = NodeId> + Clone,
+        others: impl Iterator<Item = NodeId>,
         is_connected: impl Fn(NodeId) -> bool,
         now: Duration,
     ) {
@@ -131,20 +86,14 @@ impl Suspicion {
             true => TICK * SILENCE_TICKS as u32,
             false => MIN_TIMEOUT.max(self.longest_stall * TIMEOUT_PER_STALL),
         };
-        for voter in others.clone() {
-            self.watches.entry(voter).or_default().handle_check(links.is_in_touch(voter));
-        }
-        // If several halt, that is more likely the fault of this node or of the network.
-        let unsteady = others.clone().filter(|voter| self.watches[voter].halts > 0).count();
         for voter in others {
-            let watch @ &Watch { quiet_checks: checks, halts, .. } = &self.watches[&voter];
-            if CHECK_PERIOD * checks >= timeout
-                || (checks >= ASK_CHECKS && !is_connected(voter))
-                || (watch.is_halted() && watch.stutters() && unsteady == 1)
+            let checks = self.quiet_checks.entry(voter).or_default();
+            *checks = if links.is_in_touch(voter) { *checks + 1 } else { 0 };
+            if CHECK_PERIOD * *checks >= timeout || (*checks >= ASK_CHECKS && !is_connected(voter))
             {
                 links.suspect(voter);
             }
-            if checks > 0 && (halts > 0 || checks.is_multiple_of(ASK_CHECKS)) {
+            if *checks > 0 && checks.is_multiple_of(ASK_CHECKS) {
                 links.ask_for_envelope(voter);
             }
         }

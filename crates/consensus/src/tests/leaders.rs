@@ -106,24 +106,32 @@ fn stalls_of_100_ms_start_no_election_and_longer_ones_only_once() {
     assert_eq!([100, 250, 250].map(&mut elections_in_stalls_of), [0, away_and_back, 0]);
 }
 
+/// That is how a voter looks whose turns are long. Only the node itself can tell those from stalls, and then hands over.
 #[test]
-fn a_voter_that_runs_for_a_tenth_of_the_time_loses_its_groups_once_and_is_then_on_probation() {
+fn a_voter_that_speaks_only_every_100_ms_is_not_deposed() {
     for voters in [&[1, 2, 3][..], &[1, 2, 3, 4, 5]] {
         let mut cluster = Cluster::found(placement(1, voters, &[]), 30, Limits::default());
         run_with_writes(&mut cluster, 300);
-        let expected = terms(&mut cluster) + led(&cluster, 1) as u64;
-        for period in 0..80 {
+        let before = terms(&mut cluster);
+        for _ in 0..80 {
             cluster.server(1).is_paused = true;
             run_with_writes(&mut cluster, 90);
             cluster.server(1).is_paused = false;
             run_with_writes(&mut cluster, 10);
-            assert!(period < 2 || is_spread_over(&cluster, &voters[1..]), "after {period}");
         }
-        run_with_writes(&mut cluster, 4000);
-        assert_eq!(terms(&mut cluster), expected);
-        run_with_writes(&mut cluster, 2000);
-        assert!(is_spread_over(&cluster, voters));
+        assert_eq!(terms(&mut cluster), before);
     }
+}
+
+#[test]
+fn a_suspect_that_comes_back_is_on_probation() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 30, Limits::default());
+    run_with_writes(&mut cluster, 300);
+    stall(&mut cluster, &[1], 250);
+    run_with_writes(&mut cluster, 4000);
+    assert!(is_spread_over(&cluster, &[2, 3]));
+    run_with_writes(&mut cluster, 2000);
+    assert!(is_spread_over(&cluster, &[1, 2, 3]));
 }
 
 #[test]

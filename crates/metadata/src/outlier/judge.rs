@@ -18,6 +18,10 @@ const FACTOR: u32 = 2;
 const LOOKUP_MARGIN_US: u32 = 5_000;
 const LATENESS_MARGIN_US: u32 = 3_000;
 
+/// A node whose timers are this late on average keeps *stalling*, as under a quota of processor time. No load of its own does
+/// that, so it gives up its groups even if it has no readers. One that runs for 10 ms in 100 measures about 39 ms.
+pub const STALLING_US: u32 = 20_000;
+
 /// After so many periods in a row it sheds this many lots in each. One stall may reach into two periods.
 const PERIODS_TO_SHED: u32 = 3;
 const LOTS_PER_PERIOD: u8 = 2;
@@ -90,9 +94,13 @@ impl Judge {
         peers: &[Strain],
         is_catching_up: impl FnOnce() -> bool,
     ) {
-        // Only readers load all nodes alike. In a bulk load the busiest leader is late from its own work, which would move with it.
+        // Only readers load all nodes alike. In a bulk load the busiest leader is a little late from its own work.
+        let lateness_of = |peer: &Strain| match own.lateness_us >= Some(STALLING_US) {
+            true => peer.lateness_us,
+            false => peer.lookup_us.and(peer.lateness_us),
+        };
         let (lookups, lateness): (Vec<_>, Vec<_>) =
-            peers.iter().map(|it| (it.lookup_us, it.lookup_us.and(it.lateness_us))).unzip();
+            peers.iter().map(|it| (it.lookup_us, lateness_of(it))).unzip();
         // A slow start. Its caches are cold, and a full share of the readers would bury its disk.
         if self.periods < PERIODS_AS_NEWCOMER
             && own.lookup_us.is_none()
@@ -183,8 +191,15 @@ mod tests {
 
     #[test]
     fn the_busiest_leader_of_a_bulk_load_keeps_its_groups() {
-        let [busy, peer] = [40, 1].map(|ms| Strain { lookup_us: None, ..strain(0, ms) });
+        let [busy, peer] = [19, 1].map(|ms| Strain { lookup_us: None, ..strain(0, ms) });
         assert_eq!(after(&mut Judge::default(), 100, busy, &[peer; 2]), (0, Fit));
+    }
+
+    #[test]
+    fn a_node_that_keeps_stalling_gives_up_its_groups_unless_its_peers_do_too() {
+        let [stalling, idle] = [39, 1].map(|ms| Strain { lookup_us: None, ..strain(0, ms) });
+        assert_eq!(after(&mut Judge::default(), 5, stalling, &[idle; 2]).1, Unfit);
+        assert_eq!(after(&mut Judge::default(), 100, stalling, &[idle, stalling]), (0, Fit));
     }
 
     #[test]

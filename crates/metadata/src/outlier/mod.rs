@@ -1,6 +1,6 @@
 //! Moving work off a node that is much slower than the rest of its replica set. This is *outlier detection*, by the node itself.
 //!
-//! A node on a starved host, or with cold caches, never stands still, so no voter suspects it. Its clients cannot tell either:
+//! A node on a starved host, or with cold caches, never stands still for long, so no voter suspects it. Its clients cannot tell either:
 //! each makes a few calls a second, and knows nothing of the other nodes. So a node measures its own [`Strain`], and while that
 //! is high it asks its peers for theirs. The `judge` decides how many clients it asks to read elsewhere, and whether it should
 //! lead. Only time depends on any of this. See journal/outliers.md.
@@ -15,11 +15,11 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Fitness;
-use tidewater_net::{Env, Router, Traffic};
+use tidewater_net::{Env, Pool, Router, Traffic};
 use tidewater_protocol::{Method, call};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use self::judge::{Judge, PERIOD};
+use self::judge::{Judge, PERIOD, STALLING_US};
 use crate::node::Node;
 
 /// Fewer calls in a period say too little of a node, and are no load that is worth moving. It is 250 a second.
@@ -30,6 +30,7 @@ const DEFERRAL_US: u64 = 100_000;
 
 /// The timer is tried after a random time in this range, so that it falls in step with no scheduler's period.
 const TIMER_GAPS_MS: std::ops::Range<u64> = 5..25;
+const IDLE_TIMER_GAPS_MS: std::ops::Range<u64> = 200..300;
 
 /// No one stall counts for more. Long ones are for the voters' failure detector.
 const MAX_LATENESS: Duration = Duration::from_millis(50);
@@ -44,7 +45,7 @@ call!(GetStrain => Strain);
 struct Strain {
     /// How long its lookups took. All of those cost about the same, whoever makes them.
     lookup_us: Option<u32>,
-    /// How late its timers fired, which is how long the tasks of consensus wait for a core.
+    /// How late its timers fired, on a thread with little else to do. That is how long its host keeps a core from it.
     lateness_us: Option<u32>,
 }
 
@@ -68,18 +69,17 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 
 pub async fn watch(node: Arc<Node>, traffic: Arc<Traffic>) {
     let (mut judge, mut counts, mut is_busy) = (Judge::default(), Counts::of(&traffic), false);
-    let mut fitness = Fitness::Fit;
+    // A timer among the calls, or beside the driver, would be late from this node's own work, which moves with its groups.
+    let (mut fitness, quiet) = (Fitness::Fit, node.env.in_pool(Pool::Handshakes));
     loop {
-        let lateness_us = match is_busy {
-            true => Some(lateness_us(&node.env).await),
-            false => {
-                sleep(PERIOD).await;
-                None
-            }
-        };
-        let earlier = std::mem::replace(&mut counts, Counts::of(&traffic));
-        let own = Strain { lookup_us: counts.mean_lookup_us(&earlier), lateness_us };
-        *node.outlier.strain.lock() = own;
+        let timing = quiet.spawn_owned(lateness_us(quiet.clone(), is_busy));
+        let (late_us, earlier) =
+            (timing.await, std::mem::replace(&mut counts, Counts::of(&traffic)));
+        let told =
+            Strain { lookup_us: counts.mean_lookup_us(&earlier), lateness_us: Some(late_us) };
+        *node.outlier.strain.lock() = told;
+        let is_stalling = late_us >= STALLING_US;
+        let own = Strain { lateness_us: (is_busy || is_stalling).then_some(late_us), ..told };
         let peers = if judge.wants_peers(own) { ask_peers(&node).await } else { Vec::new() };
         judge.handle_period(own, &peers, || node.lagging() > 0);
         node.outlier.shed_lots.store(judge.shed_lots(), Relaxed);
@@ -88,15 +88,17 @@ pub async fn watch(node: Arc<Node>, traffic: Arc<Traffic>) {
             node.host.set_fitness(fitness).await;
         }
         // A node that has given its work away must go on looking at itself.
-        is_busy = counts.calls - earlier.calls >= MIN_CALLS || fitness != Fitness::Fit;
+        is_busy =
+            counts.calls - earlier.calls >= MIN_CALLS || fitness != Fitness::Fit || is_stalling;
     }
 }
 
-/// Takes a period.
-async fn lateness_us(env: &Env) -> u32 {
+/// Takes a period. A node with little to do tries only one timer, so that it is seldom woken.
+async fn lateness_us(env: Env, is_busy: bool) -> u32 {
     let (ends, mut sum, mut count) = (Instant::now() + PERIOD, Duration::ZERO, 0);
+    let gaps_ms = if is_busy { TIMER_GAPS_MS } else { IDLE_TIMER_GAPS_MS };
     while count == 0 || Instant::now() < ends {
-        let gap_ms = TIMER_GAPS_MS.start + env.random() % (TIMER_GAPS_MS.end - TIMER_GAPS_MS.start);
+        let gap_ms = gaps_ms.start + env.random() % (gaps_ms.end - gaps_ms.start);
         let due = Instant::now() + Duration::from_millis(gap_ms);
         tokio::time::sleep_until(due).await;
         (sum, count) = (sum + due.elapsed().min(MAX_LATENESS), count + 1);

@@ -39,7 +39,7 @@ tidewater_formats::pin!(Wire: |samples| {
 struct Offline;
 
 impl Platform for Offline {
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
+    fn spawn(&self, _: crate::Pool, task: BoxFuture<'static, ()>) {
         tokio::spawn(task);
     }
 

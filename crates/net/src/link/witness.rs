@@ -3,6 +3,8 @@
 //! When bulk bytes fill the network, TCP lets some connections carry nothing for seconds, not even
 //! pings. So such a link has a *witness*: a quiet link to the same server. While the witness hears from
 //! the server, the starved link does not hang up, which would throw away all that is on its way.
+//!
+//! Between metadata nodes the witness is the link of consensus, whose pongs do not queue behind calls.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -19,6 +19,7 @@ pub struct Line(Arc<State>);
 #[derive(Default)]
 struct State {
     has_hung_up: AtomicBool,
+    is_for_consensus: AtomicBool,
     origin: Option<Origin>,
     machine: Option<IpAddr>,
     is_repeat: bool,
@@ -65,6 +66,16 @@ impl Line {
     /// The caller's address, unless the call was made within this process.
     pub fn machine(&self) -> Option<IpAddr> {
         self.0.machine
+    }
+
+    /// Has the connection served in [`Pool::Consensus`](crate::Pool::Consensus) from now on. It must carry only calls whose
+    /// handlers are brief, and that no client can make.
+    pub fn move_to_consensus(&self) {
+        self.0.is_for_consensus.store(true, Ordering::Relaxed);
+    }
+
+    pub(super) fn is_for_consensus(&self) -> bool {
+        self.0.is_for_consensus.load(Ordering::Relaxed)
     }
 
     pub(crate) fn origin(&self) -> Option<Origin> {

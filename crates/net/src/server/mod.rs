@@ -22,9 +22,12 @@ mod waiting;
 
 use std::io;
 use std::sync::Arc;
+use std::task::Poll;
+
+use futures::future::{BoxFuture, poll_fn};
 
 use crate::link::MAX_OPEN_CALLS;
-use crate::{Env, Listener, Task};
+use crate::{Env, Listener, Pool, Task};
 use budget::Budget;
 pub use budget::Charge;
 pub use busiest::CallerCounts;
@@ -36,7 +39,6 @@ pub use returns::Returns;
 pub use router::{Context, Gate, Router, Stamp, decode_call};
 use session::converse;
 pub use traffic::Traffic;
-pub(crate) use turns::FairScheduler;
 
 /// Those with the credentials of one user get one part in this many of what all clients do.
 pub(crate) const USER_PARTS: usize = 2;
@@ -91,6 +93,20 @@ async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<R
         };
         let (shared, turns) = router.shares.of(&env, &connection.role);
         let budget = Budget::new(MAX_OPEN_CALLS, CONNECTION_BYTES, Some(shared));
-        env.spawn(converse(env.clone(), router.clone(), budget, turns, connection, admission));
+        let (line, router) = (Line::new(connection.origin), router.clone());
+        let session =
+            converse(env.clone(), router, budget, turns, connection, line.clone(), admission);
+        env.spawn(in_pool_of(line, env.clone(), Box::pin(session)));
+    }
+}
+
+/// Runs a session here, and in the pool of consensus once one of its handlers has asked for that.
+async fn in_pool_of(line: Line, env: Env, mut session: BoxFuture<'static, ()>) {
+    let moves = poll_fn(|context| match session.as_mut().poll(context) {
+        Poll::Pending if !line.is_for_consensus() => Poll::Pending,
+        polled => Poll::Ready(polled.is_pending()),
+    });
+    if moves.await {
+        env.in_pool(Pool::Consensus).spawn(session);
     }
 }

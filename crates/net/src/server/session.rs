@@ -56,6 +56,7 @@ pub async fn converse(
     budget: Arc<Budget>,
     turns: Option<FairScheduler>,
     connection: Connection,
+    line: Line,
     admission: Admission,
 ) {
     let (outbox, role) = (Outbox::default(), Arc::new(connection.role.clone()));
@@ -69,7 +70,7 @@ pub async fn converse(
         env,
         router,
         role,
-        line: Line::new(connection.origin),
+        line,
         outbox: &outbox,
         is_used: &is_used,
         repeats: Repeats::default(),

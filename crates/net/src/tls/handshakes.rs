@@ -1,7 +1,7 @@
 //! The order in which a server does its handshakes, and which it gives up.
 //!
-//! A crowd that starts at once brings seconds of them. They take turns, so that consensus and open connections go on being
-//! served, and one that has begun comes before any that has not. So what is given up has cost next to nothing.
+//! A crowd that starts at once brings seconds of them. One that has begun comes before any that has not, so what is given up
+//! has cost next to nothing.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,32 +12,31 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
-use crate::server::FairScheduler;
-
 /// How long a dialer has for its first bytes, and again for the rest.
 const DIALER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A dialer gives up after five seconds. Near that limit, a full queue would begin only handshakes that cannot end.
 const MAX_QUEUE_WAIT: Duration = Duration::from_secs(4);
 
-/// A step takes about 0.1 ms, and other tasks wait for at most this many.
-pub const STEPS_AT_ONCE: usize = 16;
+/// A first step takes about 0.1 ms, and the later steps of other handshakes wait for at most this many.
+const STEPS_AT_ONCE: usize = 16;
 
 /// A stranger can make each of these hold some 80 KiB.
 const MAX_BEGUN: usize = 4096;
 
 pub struct HandshakeQueue {
-    turns: FairScheduler,
-    /// Only those with a permit queue for their first turn, so few of them are ahead of any later turn.
+    /// Only those with a permit are ready to run their first step.
     newcomers: Semaphore,
     begun: Arc<Places>,
 }
 
-impl HandshakeQueue {
-    pub fn new(turns: FairScheduler) -> HandshakeQueue {
-        HandshakeQueue { turns, newcomers: Semaphore::new(STEPS_AT_ONCE), begun: Arc::default() }
+impl Default for HandshakeQueue {
+    fn default() -> HandshakeQueue {
+        HandshakeQueue { newcomers: Semaphore::new(STEPS_AT_ONCE), begun: Arc::default() }
     }
+}
 
+impl HandshakeQueue {
     /// Until a dialer has sent something it needs no turn, and no memory.
     pub async fn until_spoken(readable: impl Future<Output = io::Result<()>>) -> io::Result<()> {
         timeout(DIALER_TIMEOUT, readable).await?
@@ -48,11 +47,9 @@ impl HandshakeQueue {
         F: Future<Output = io::Result<T>>,
     {
         let permit = timeout(MAX_QUEUE_WAIT, self.newcomers.acquire()).await?;
-        let steps = Box::pin(async {
-            drop(permit);
-            timeout(DIALER_TIMEOUT, self.begun.take(MAX_BEGUN).keep_for(handshake())).await?
-        });
-        self.turns.clone().pace(steps).await
+        tokio::task::yield_now().await;
+        drop(permit);
+        timeout(DIALER_TIMEOUT, self.begun.take(MAX_BEGUN).keep_for(Box::pin(handshake()))).await?
     }
 }
 
@@ -113,9 +110,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_handshake_that_has_begun_ends_before_the_crowd_behind_it_begins() {
-        let (turns, freeing) = FairScheduler::with_steps(STEPS_AT_ONCE);
-        tokio::spawn(freeing);
-        let queue = Arc::new(HandshakeQueue::new(turns));
+        let queue = Arc::<HandshakeQueue>::default();
         let handshakes = std::iter::repeat_n(queue, 1000).map(|queue| {
             tokio::spawn(async move {
                 let count_begun = || queue.begun.0.lock().1.len();

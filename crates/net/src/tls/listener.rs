@@ -1,4 +1,4 @@
-//! Turns whatever connects to a port into authenticated connections.
+//! Turns whatever connects to a port into authenticated connections, on the runtime where it was bound.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use tidewater_buffers::BufferPool;
 use tidewater_protocol::Role;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
-use super::handshakes::{HandshakeQueue, Places, STEPS_AT_ONCE};
+use super::handshakes::{HandshakeQueue, Places};
 use super::{Identity, framing};
-use crate::server::{FairScheduler, USER_PARTS};
+use crate::server::USER_PARTS;
 use crate::{Connection, Listener, descriptors};
 
 const BACKLOG: u32 = 4096;
@@ -28,11 +28,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const ARRIVING_BYTES: usize = 1 << 30;
 
 pub struct TlsListener {
-    tcp: TcpListener,
     address: SocketAddr,
-    greeter: Arc<Acceptor>,
-    handshakes: JoinSet<Option<Connection>>,
-    dialers: Arc<Places>,
+    connections: mpsc::Receiver<Connection>,
 }
 
 struct Acceptor {
@@ -57,37 +54,57 @@ impl TlsListener {
         socket.bind(address)?;
         let tcp = socket.listen(BACKLOG)?;
         let room = || Arc::new(Semaphore::new(ARRIVING_BYTES));
-        let (turns, freeing) = FairScheduler::with_steps(STEPS_AT_ONCE);
-        tokio::spawn(freeing);
-        Ok(TlsListener {
-            address: tcp.local_addr()?,
-            tcp,
-            greeter: Arc::new(Acceptor {
-                identity,
-                queue: HandshakeQueue::new(turns),
-                spares,
-                room_for_nodes: room(),
-                room_for_clients: room(),
-                room_by_uid: Mutex::default(),
-            }),
-            handshakes: JoinSet::new(),
-            dialers: Arc::default(),
-        })
-    }
-
-    fn start_handshake(&mut self, tcp: TcpStream, from: SocketAddr) {
-        let greeter = self.greeter.clone();
-        let clients = Arc::strong_count(&greeter.room_for_clients);
-        let unused = self.max_clients().saturating_sub(clients);
-        let place = self.dialers.take(descriptors::for_dialers() + unused);
-        self.handshakes.spawn(async move {
-            let greeted = place.keep_for(greeter.greet(tcp)).await;
-            greeted.inspect_err(|error| tracing::debug!(%from, %error, "handshake failed")).ok()
-        });
+        let acceptor = Acceptor {
+            identity,
+            queue: HandshakeQueue::default(),
+            spares,
+            room_for_nodes: room(),
+            room_for_clients: room(),
+            room_by_uid: Mutex::default(),
+        };
+        let (address, (greeted, connections)) = (tcp.local_addr()?, mpsc::channel(BACKLOG as _));
+        tokio::spawn(Arc::new(acceptor).run(tcp, greeted));
+        Ok(TlsListener { address, connections })
     }
 }
 
 impl Acceptor {
+    /// Returns once the listener has been dropped.
+    async fn run(self: Arc<Self>, port: TcpListener, greeted: mpsc::Sender<Connection>) {
+        let (mut handshakes, dialers) = (JoinSet::new(), Arc::<Places>::default());
+        loop {
+            let accepted = tokio::select! {
+                biased;
+                () = greeted.closed() => return,
+                Some(_) = handshakes.join_next() => continue,
+                accepted = descriptors::accept_sparingly(&port) => accepted,
+            };
+            let (tcp, from) = match accepted {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_PAUSE).await;
+                    continue;
+                }
+            };
+            let clients = Arc::strong_count(&self.room_for_clients);
+            let unused = descriptors::for_clients().saturating_sub(clients);
+            let place = dialers.take(descriptors::for_dialers() + unused);
+            let (acceptor, greeted) = (self.clone(), greeted.clone());
+            handshakes.spawn(async move {
+                let greeting = async {
+                    greeted
+                        .send(acceptor.greet(tcp).await?)
+                        .await
+                        .or(Err(io::ErrorKind::NotConnected.into()))
+                };
+                if let Err(error) = place.keep_for(greeting).await {
+                    tracing::debug!(%from, %error, "handshake failed");
+                }
+            });
+        }
+    }
+
     async fn greet(&self, tcp: TcpStream) -> io::Result<Connection> {
         HandshakeQueue::until_spoken(tcp.readable()).await?;
         let (stream, role, origin) = self.queue.run(|| self.identity.accept(tcp)).await?;
@@ -117,23 +134,11 @@ impl Listener for TlsListener {
     }
 
     fn accept(&mut self) -> BoxFuture<'_, Connection> {
-        Box::pin(async move {
-            loop {
-                tokio::select! {
-                    biased;
-                    Some(handshake) = self.handshakes.join_next() => {
-                        if let Ok(Some(connection)) = handshake {
-                            return connection;
-                        }
-                    }
-                    accepted = descriptors::accept_sparingly(&self.tcp) => match accepted {
-                        Ok((tcp, from)) => self.start_handshake(tcp, from),
-                        Err(error) => {
-                            tracing::warn!(%error, "cannot accept a connection");
-                            tokio::time::sleep(ACCEPT_PAUSE).await;
-                        }
-                    },
-                }
+        Box::pin(async {
+            match self.connections.recv().await {
+                Some(connection) => connection,
+                // The process is ending.
+                None => std::future::pending().await,
             }
         })
     }

@@ -36,6 +36,14 @@ const SESSION_TICKET: u8 = 4;
 /// How many records one key seals. RFC 8446, section 5.5, allows AES-GCM 2^24.5, and rustls stops here too.
 const RECORDS_PER_KEY: u64 = 1 << 24;
 
+/// A record without data, such as a key update, costs its receiver work that no call is charged for. So a connection may have
+/// this many in a row, as in rustls, and earns one more for each so many bytes of data.
+const MAX_EMPTY_RECORDS: usize = 32;
+const BYTES_PER_EMPTY_RECORD: usize = 1 << 10;
+
+/// Other tasks get a turn after this many records. tokio counts only reads, and one read can bring 10,000 short records.
+const RECORDS_IN_A_TURN: usize = 1024;
+
 /// What had arrived behind the handshake when that ended, in this order.
 #[derive(Default)]
 pub struct Unread {
@@ -82,6 +90,9 @@ pub struct Records<S> {
     received: Staging,
     text_bytes: usize,
     trailer_bytes: usize,
+    /// The bytes of data that pay for records without any.
+    credit_bytes: usize,
+    records_in_turn: usize,
     /// Why nothing more can be read. It is reported once the text before it has been.
     end: Option<rustls::Error>,
 }
@@ -163,6 +174,8 @@ impl<S> Records<S> {
             text_bytes: opened.len(),
             received: Staging { bytes: [opened, sealed].concat(), start: 0 },
             trailer_bytes: 0,
+            credit_bytes: MAX_EMPTY_RECORDS * BYTES_PER_EMPTY_RECORD,
+            records_in_turn: 0,
             end: None,
         })
     }
@@ -205,6 +218,14 @@ impl<S> Records<S> {
         }
         let Some(record) = rest.get_mut(..HEADER_BYTES + sealed_bytes) else { return Ok(false) };
         let (kind, len) = self.opening.open(record)?;
+        self.records_in_turn += 1;
+        self.credit_bytes = match (kind, len) {
+            (DATA, 1..) | (ALERT, _) => {
+                (self.credit_bytes + len).min(MAX_EMPTY_RECORDS * BYTES_PER_EMPTY_RECORD)
+            }
+            _ => (self.credit_bytes.checked_sub(BYTES_PER_EMPTY_RECORD))
+                .ok_or(rustls::PeerMisbehaved::TooManyEmptyFragments)?,
+        };
         match (kind, &record[HEADER_BYTES..][..len]) {
             (DATA, _) => self.text_bytes = len,
             (HANDSHAKE, text) if text == KEY_UPDATE || text == KEY_UPDATE_REQUEST => {
@@ -249,6 +270,11 @@ impl<S: AsyncRead + Unpin> Records<S> {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.records_in_turn >= RECORDS_IN_A_TURN {
+            self.records_in_turn = 0;
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let filled = into.filled().len();
         loop {
             self.deliver(into);
@@ -433,6 +459,21 @@ mod tests {
             key.seal(DATA, &mut wire, |it| it.push(9));
             ours.received.bytes.extend(wire);
             assert_eq!(ours.read_u8().await.ok(), good.contains(message).then_some(9));
+        }
+    }
+
+    #[tokio::test]
+    async fn key_updates_end_the_connection_unless_data_pays_for_them() {
+        for (data_bytes, lasts) in [(0, false), (1, false), (BYTES_PER_EMPTY_RECORD, true)] {
+            let (mut ours, TlsStream::Server(mut theirs)) = pair(true, 1 << 20).await else {
+                unreachable!("we have dialed")
+            };
+            for _ in 0..2 * MAX_EMPTY_RECORDS {
+                theirs.get_mut().1.refresh_traffic_keys().unwrap();
+                theirs.write_all(&vec![7; data_bytes]).await.unwrap();
+            }
+            theirs.shutdown().await.unwrap();
+            assert_eq!(ours.read_to_end(&mut Vec::new()).await.is_ok(), lasts, "{data_bytes}");
         }
     }
 

@@ -169,12 +169,12 @@ impl Solo {
         // The thread that this wakes will take over the sockets and timers.
         self.runtime.spawn(async {});
     }
+}
 
-    /// For how long tokio's threads have worked, all together.
-    fn busy_time(&self) -> Duration {
-        let metrics = self.runtime.metrics();
-        (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum()
-    }
+/// For how long the runtime's threads have worked, all together.
+pub fn busy_time(runtime: &Handle) -> Duration {
+    let metrics = runtime.metrics();
+    (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum()
 }
 
 /// The watchdog's thread.
@@ -184,7 +184,7 @@ fn watch(solo: &Weak<Solo>) {
         std::thread::sleep(WATCH_PERIOD);
         let Some(solo) = solo.upgrade() else { return };
         let period = std::mem::replace(&mut last_look, Instant::now()).elapsed();
-        match watchdog.allows_solo(period, solo.busy_time(), solo.step()) {
+        match watchdog.allows_solo(period, busy_time(&solo.runtime), solo.step()) {
             true => solo.begin(),
             false => solo.end(),
         }

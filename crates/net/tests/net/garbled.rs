@@ -60,7 +60,7 @@ impl Listener for End {
 }
 
 impl Platform for End {
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
+    fn spawn(&self, _: tidewater_net::Pool, task: BoxFuture<'static, ()>) {
         tokio::spawn(task);
     }
 

@@ -170,8 +170,8 @@ impl Lossy {
 }
 
 impl Platform for Lossy {
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.real.platform().spawn(task);
+    fn spawn(&self, pool: tidewater_net::Pool, task: BoxFuture<'static, ()>) {
+        self.real.platform().spawn(pool, task);
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {

@@ -70,7 +70,7 @@ impl Machine {
         Machine(Arc::new(Shared { world, index, name: name.into(), region, state }))
     }
 
-    /// Gives it one core, which is busy for `time` for each byte that it sends in a datagram. It must not be paused meanwhile.
+    /// Gives it one core for its calls, which is busy for `time` for each byte that it sends in a datagram.
     pub fn set_time_per_datagram_byte(&self, time: Duration) {
         self.0.state.lock().time_per_datagram_byte = time;
     }
@@ -129,6 +129,11 @@ impl Machine {
             self.world().note_delay();
             process.set_paused(is_paused);
         }
+    }
+
+    /// Stops or resumes only the threads that serve calls, as in a deadlock.
+    pub fn set_calls_hung(&self, are_hung: bool) {
+        self.process().inspect(|it| it.set_calls_held(are_hung));
     }
 
     /// Makes the wall clock wrong by that much, either way.

@@ -12,7 +12,8 @@ use std::time::Duration;
 use futures::future::{BoxFuture, poll_fn};
 use parking_lot::Mutex;
 use tidewater_net::datagram::DatagramSocket;
-use tidewater_net::{Connection, Listener, Platform};
+use tidewater_net::{Connection, Listener, Platform, Pool};
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{Date, Role, RpcError};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
@@ -32,10 +33,13 @@ struct State {
     is_dead: bool,
     /// While it is paused, the tasks that would have run.
     frozen: Option<Vec<Waker>>,
+    /// The same for the tasks of [`Pool::Calls`], while its threads are busy or hang.
+    held_calls: Option<Vec<Waker>>,
     tasks: BTreeMap<u64, AbortHandle>,
     spawned: u64,
     /// Work that it has done, and has yet to stand still for.
     debt: Duration,
+    busy_time: Duration,
     port: Option<Port>,
     sockets: BTreeMap<u16, Weak<Socket>>,
 }
@@ -56,27 +60,28 @@ impl Process {
     }
 
     pub fn set_paused(&self, is_paused: bool) {
-        let mut state = self.state.lock();
-        match is_paused {
-            true => drop(state.frozen.get_or_insert_default()),
-            false => state.frozen.take().into_iter().flatten().for_each(Waker::wake),
-        }
+        set_held(&mut self.state.lock().frozen, is_paused);
     }
 
-    /// Runs no further task for `time`. Timers count whole milliseconds, so the rest is carried over.
+    pub fn set_calls_held(&self, are_held: bool) {
+        set_held(&mut self.state.lock().held_calls, are_held);
+    }
+
+    /// Runs no further task of [`Pool::Calls`] for `time`. Timers count whole milliseconds, so the rest is carried over.
     pub fn spend(self: &Arc<Self>, time: Duration) {
         const TICK: Duration = Duration::from_millis(1);
         let mut state = self.state.lock();
         state.debt += time;
-        if state.debt >= TICK && state.frozen.is_none() {
-            state.frozen = Some(Vec::new());
+        if state.debt >= TICK && state.held_calls.is_none() {
+            state.held_calls = Some(Vec::new());
             let process = self.clone();
             tokio::spawn(async move {
                 while process.state.lock().debt >= TICK {
                     process.state.lock().debt -= TICK;
                     sleep(TICK).await;
+                    process.state.lock().busy_time += TICK;
                 }
-                process.set_paused(false);
+                process.set_calls_held(false);
             });
         }
     }
@@ -114,7 +119,7 @@ impl Process {
         !self.state.lock().is_dead
     }
 
-    fn spawn(self: &Arc<Self>, mut task: BoxFuture<'static, ()>) {
+    fn spawn(self: &Arc<Self>, pool: Pool, mut task: BoxFuture<'static, ()>) {
         let mut state = self.state.lock();
         if state.is_dead {
             return;
@@ -122,16 +127,25 @@ impl Process {
         state.spawned += 1;
         let (process, number) = (self.clone(), state.spawned);
         let running = tokio::spawn(async move {
-            poll_fn(|context| process.poll(&mut task, context)).await;
+            poll_fn(|context| process.poll(pool, &mut task, context)).await;
             process.state.lock().tasks.remove(&number);
         });
         state.tasks.insert(number, running.abort_handle());
     }
 
-    fn poll(&self, task: &mut BoxFuture<'static, ()>, context: &mut Context<'_>) -> Poll<()> {
-        if let Some(frozen) = &mut self.state.lock().frozen {
-            frozen.push(context.waker().clone());
-            return Poll::Pending;
+    fn poll(
+        &self,
+        pool: Pool,
+        task: &mut BoxFuture<'static, ()>,
+        context: &mut Context<'_>,
+    ) -> Poll<()> {
+        {
+            let State { frozen, held_calls, .. } = &mut *self.state.lock();
+            let is_among_calls = pool == Pool::Calls || planted::is(Bug::ConsensusBehindCalls);
+            if let Some(held) = frozen.as_mut().or(held_calls.as_mut().filter(|_| is_among_calls)) {
+                held.push(context.waker().clone());
+                return Poll::Pending;
+            }
         }
         let (machine, world) = (&self.machine, self.machine.world());
         world.count_poll(machine);
@@ -143,6 +157,13 @@ impl Process {
     }
 }
 
+fn set_held(tasks: &mut Option<Vec<Waker>>, are_held: bool) {
+    match are_held {
+        true => drop(tasks.get_or_insert_default()),
+        false => tasks.take().into_iter().flatten().for_each(Waker::wake),
+    }
+}
+
 pub fn panic_message(panic: &dyn Any) -> &str {
     let text = panic.downcast_ref::<String>().map(String::as_str);
     text.or(panic.downcast_ref().copied()).unwrap_or("no message")
@@ -151,20 +172,28 @@ pub fn panic_message(panic: &dyn Any) -> &str {
 struct Simulated(Arc<Process>);
 
 impl Platform for Simulated {
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.0.spawn(task);
+    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
+        self.0.spawn(pool, task);
+    }
+
+    fn busy_time(&self) -> Duration {
+        self.0.state.lock().busy_time
     }
 
     /// The work happens all at once, somewhere in the time that it takes.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         let process = self.0.clone();
-        self.0.spawn(Box::pin(async move {
-            let machine = &process.machine;
-            sleep(machine.world().draw_ms(machine.disk_latency_ms())).await;
-            process.step().await;
-            work();
-            process.step().await;
-        }));
+        // It has a thread of its own, so like consensus it waits for no call.
+        self.0.spawn(
+            Pool::Consensus,
+            Box::pin(async move {
+                let machine = &process.machine;
+                sleep(machine.world().draw_ms(machine.disk_latency_ms())).await;
+                process.step().await;
+                work();
+                process.step().await;
+            }),
+        );
     }
 
     fn wall_time(&self) -> Date {

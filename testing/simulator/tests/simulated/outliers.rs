@@ -107,6 +107,48 @@ fn a_starved_voter_gives_its_readers_and_groups_away_and_has_them_back_once_it_i
 }
 
 #[test]
+fn a_voter_that_runs_for_a_tenth_of_the_time_hands_its_groups_over_though_nobody_reads() {
+    crate::check(0..4, Shape::default(), async |cluster| {
+        let (writer, node) =
+            (cluster.caller(EAST).await?, cluster.leader(GroupId::Coordinator).await?);
+        let stalls = async {
+            for period in 0..80 {
+                node.machine.set_paused(true);
+                sleep(90 * MS).await;
+                node.machine.set_paused(false);
+                sleep(10 * MS).await;
+                if period >= 30 {
+                    assert_ne!(coordinator(cluster).await, node.id, "after {period} stalls");
+                }
+            }
+        };
+        let writes = async {
+            for number in 0..40 {
+                writer.must(format!("mkdir /{number}")).await?;
+                sleep(100 * MS).await;
+            }
+            Ok(())
+        };
+        tokio::join!(stalls, writes).1
+    });
+}
+
+#[test]
+fn a_leader_whose_calls_hang_is_replaced() {
+    crate::check(0..4, Shape::default(), async |cluster| {
+        let (writer, node) =
+            (cluster.caller(EAST).await?, cluster.leader(GroupId::Coordinator).await?);
+        writer.must("mkdir /before").await?;
+        node.machine.set_calls_hung(true);
+        let write = writer.call("mkdir /during").await;
+        assert!(write.is_applied() && write.ended - write.began < 2500 * MS, "{write}");
+        assert_ne!(coordinator(cluster).await, node.id);
+        node.machine.set_calls_hung(false);
+        Ok(())
+    });
+}
+
+#[test]
 fn nothing_moves_while_all_voters_are_starved() {
     beside_a_crowd(async |cluster, node| {
         let usual = share_of(cluster, node).await;

@@ -26,6 +26,26 @@ fn a_region_whose_storage_nodes_are_all_dead_is_degraded_from_everywhere() {
 }
 
 #[test]
+fn a_node_that_is_late_but_shakes_hands_is_waited_for_and_a_paused_one_is_not() {
+    check(0..2, Shape::default(), async |cluster| {
+        let (east, node) = (cluster.caller(EAST).await?, &cluster.nodes(EAST, NodeKind::Meta)[0]);
+        let is_heard = async || east.client.status().await.unwrap().nodes.contains_key(&node.id);
+        assert!(is_heard().await);
+        let route = Route::between(Side::of([&east.machine]), Side::of([&node.machine]));
+        let queue = cluster.world.afflict(route, Trouble::Lag(Duration::from_secs(3)));
+        let drain = async {
+            sleep(Duration::from_secs(1)).await;
+            cluster.world.mend(queue);
+        };
+        assert!(tokio::join!(is_heard(), drain).0);
+        node.machine.set_paused(true);
+        assert!(!is_heard().await);
+        node.machine.set_paused(false);
+        Ok(())
+    });
+}
+
+#[test]
 fn lag_is_never_less_than_the_time_that_news_takes_from_the_primary() {
     const ONE_WAY: Duration = Duration::from_millis(50);
     check(0..2, Shape { regions: 3, ..Shape::default() }, async |cluster| {
