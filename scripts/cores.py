@@ -22,6 +22,14 @@ def pinned(cores: Sequence[int], *words: object) -> list[str]:
     return ["taskset", "-c", ",".join(map(str, cores)), *map(str, words)]
 
 
+def pin(pid: int, cores: Sequence[int]) -> None:
+    """Moves a running process to those cores. It goes round twice, since a thread may start another meanwhile."""
+    for _ in range(2):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), cores)
+
+
 def stat_field(pid: int | str, number: int) -> int:
     """Fields are numbered as in proc_pid_stat(5)."""
     return int(Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()[number - 3])

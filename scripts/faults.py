@@ -14,7 +14,7 @@ VICTIMS = ("voter", "learner", "storage")
 # as on a host that gives its cores to others.
 SLOW_SHARE, PERIOD_S = 0.1, {"slow": 0.1, "starve": 0.02}
 
-# A fault may cost a read so much, and a write so much beyond its round trip to the primary.
+# The aim: a fault costs a read so much, and a write so much beyond its round trip to the primary. Q5 allows 1.5 s.
 BOUNDS_MS = {"lookup_ms": 100, "read_ms": 100, "write_ms": 250}
 
 
