@@ -12,7 +12,6 @@ use tidewater_protocol::{ClientId, ClusterMap, GroupId, RegionId, Time, User};
 
 use crate::Result;
 use crate::abandoned::Abandoned;
-use crate::backoff::Backoff;
 use crate::cache::PathCache;
 use crate::clock::Clock;
 use crate::contents::Contents;
@@ -59,7 +58,6 @@ pub(crate) struct Shared {
     pub spread: Spread,
     pub detector: Detector,
     pub write_port: crate::write_port::WritePort,
-    pub backoff: Backoff,
     pub hedges: crate::hedge::HedgeBudget,
     pub paths: PathCache,
     pub snapshots: SnapshotCache,
