@@ -12,6 +12,7 @@ use tidewater_protocol::{ClientId, ClusterMap, GroupId, RegionId, Time, User};
 
 use crate::Result;
 use crate::abandoned::Abandoned;
+use crate::backoff::Backoff;
 use crate::cache::PathCache;
 use crate::clock::Clock;
 use crate::contents::Contents;
@@ -58,6 +59,7 @@ pub(crate) struct Shared {
     pub spread: Spread,
     pub detector: Detector,
     pub write_port: crate::write_port::WritePort,
+    pub backoff: Backoff,
     pub hedges: crate::hedge::HedgeBudget,
     pub paths: PathCache,
     pub snapshots: SnapshotCache,

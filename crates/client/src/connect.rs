@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use crate::client::Shared;
 use crate::clock::{Clock, Reading};
 use crate::contents::Contents;
-use crate::detector::{Detector, FIRST_LOOK, TIME_TO_ANSWER};
+use crate::detector::{Detector, FIRST_LOOK, SILENCE_LIMIT};
 use crate::outlook::Posted;
 use crate::retry::{FIRST_TIMEOUT, Purpose, deadline_after};
 use crate::routing::Routing;
@@ -100,6 +100,7 @@ impl Client {
             spread: Spread::new(),
             detector,
             write_port: Default::default(),
+            backoff: Default::default(),
             hedges: Default::default(),
             abandoned: Default::default(),
             paths: Default::default(),
@@ -144,7 +145,8 @@ impl Client {
         let prepare = async |group| {
             self.greet(group).await?;
             let Shared { routing, peers, detector, .. } = &*self.shared;
-            let route = routing.choose(peers, detector, Purpose::Read, group, Instant::now());
+            let route =
+                routing.choose(peers, detector, Purpose::Read, group, Instant::now(), false);
             route.peer.prepare_datagrams().await;
             Ok::<_, Error>(())
         };
@@ -152,7 +154,7 @@ impl Client {
         let one_of_each_set = map.shard_of_each_set(self.region());
         try_join_all(one_of_each_set.map(|shard| prepare(shard.into()))).await?;
         // A standby that is slow to answer goes on being prepared.
-        _ = timeout(TIME_TO_ANSWER, self.prepare_standbys()).await;
+        _ = timeout(SILENCE_LIMIT, self.prepare_standbys()).await;
         Ok(())
     }
 

@@ -1,14 +1,11 @@
 //! The failure detector: when a client gives up on an attempt. There is no socket or clock in here.
 //!
 //! It watches the node, not the call. A node that is merely busy still answers pings or other calls, or says that it is
-//! crowded, and is not sent the request a second time. Only silence is taken for a failure, and only after the one
-//! [timeout](Peer::timeout) of about a second. Whatever a client does sooner, a whole crowd does at the first moment of a flood.
+//! crowded, and is not sent the request a second time. Only silence is quickly taken for a failure.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_net::Peer;
 use tokio::time::Instant;
 
 use crate::retry::Purpose;
@@ -19,8 +16,16 @@ pub(crate) const FIRST_LOOK: Duration = Duration::from_millis(60);
 /// A read is [hedged](crate::hedge) after this much silence, whatever its budget. A crowded node defers a call in less than half of that.
 pub(crate) const SHORT_SILENCE: Duration = Duration::from_millis(120);
 
-/// A node that is well answers within this long.
-pub(crate) const TIME_TO_ANSWER: Duration = Duration::from_millis(300);
+/// Any call goes to any other node after this much.
+pub(crate) const SILENCE_LIMIT: Duration = Duration::from_millis(300);
+
+/// Where there is lag, packets get lost and TCP takes a while to send them again. Going to another
+/// node would only add to them, so a node may be silent, or take to answer, this many times its lag
+/// more.
+const LAGS_OF_SILENCE: u32 = 10;
+
+/// However slow other answers have been, they excuse no longer a silence than this.
+pub(crate) const MAX_USUAL_SILENCE: Duration = Duration::from_secs(1);
 
 /// For how long a slow answer, or word of a crowd, makes a client more patient. A guess.
 const MEMORY: Duration = Duration::from_secs(10);
@@ -34,8 +39,9 @@ const STARVED_AFTER: Duration = Duration::from_secs(1);
 /// What a client knows of a node.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Health {
-    /// How much longer it may be silent.
-    pub grace: Duration,
+    /// For how long it has owed a sign of life.
+    pub silence: Duration,
+    pub lag: Duration,
     /// When it last said that it is crowded, or until when it has deferred a read.
     pub busy_until: Option<Instant>,
 }
@@ -53,64 +59,57 @@ pub(crate) struct Attempt {
 
 /// How long answers have lately taken. A request that has waited no more than twice as long is only in the queue with the rest.
 #[derive(Default)]
-pub(crate) struct Detector {
-    recent: Mutex<Recent>,
-    /// How long the quickest answer ever took, or zero if there has been none.
-    quickest_us: AtomicU64,
-}
+pub(crate) struct Detector(Mutex<Recent>);
 
 #[derive(Default)]
 struct Recent {
     /// The slowest answer to a read and to a write, with when each came.
     slowest: [Option<(Duration, Instant)>; 2],
     crowded_at: Option<Instant>,
+    congested_at: Option<Instant>,
     starved_at: Option<Instant>,
 }
 
 impl Detector {
-    /// The part of a round trip that is no queue's.
-    pub fn distance(&self) -> Duration {
-        Duration::from_micros(self.quickest_us.load(Relaxed))
-    }
-
-    pub fn handle_round_trip(&self, took: Duration) {
-        let (took_us, quickest_us) =
-            ((took.as_micros() as u64).max(1), self.quickest_us.load(Relaxed));
-        if quickest_us == 0 || took_us < quickest_us {
-            self.quickest_us.store(took_us, Relaxed);
-        }
-    }
-
     pub fn handle_slow_answer(&self, purpose: Purpose, began: Instant, now: Instant) {
         if now - began > self.slowest(purpose, now) {
-            self.recent.lock().slowest[purpose as usize] = Some((now - began, now));
+            self.0.lock().slowest[purpose as usize] = Some((now - began, now));
         }
     }
 
     /// A node has said that it is crowded.
     pub fn handle_crowd(&self, now: Instant) {
-        self.recent.lock().crowded_at = Some(now);
+        self.0.lock().crowded_at = Some(now);
+    }
+
+    /// Most nodes of a set answer pings late, and no call.
+    pub fn handle_congestion(&self, now: Instant) {
+        self.0.lock().congested_at = Some(now);
     }
 
     /// A call that was `due` to go on by then has done so `now`.
     pub fn handle_waking(&self, due: Instant, now: Instant) {
         if now - due >= STARVED_AFTER {
-            self.recent.lock().starved_at = Some(now);
+            self.0.lock().starved_at = Some(now);
         }
     }
 
     /// Whether this client has lately been too slow to tell a silent node from one that it had no time to hear.
     pub fn is_starved(&self, now: Instant) -> bool {
-        self.recent.lock().starved_at.is_some_and(|at| now - at < MEMORY)
+        self.0.lock().starved_at.is_some_and(|at| now - at < MEMORY)
+    }
+
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.0.lock().congested_at.is_some_and(|at| now - at < MEMORY)
     }
 
     pub fn slowest(&self, purpose: Purpose, now: Instant) -> Duration {
-        let slowest = self.recent.lock().slowest[purpose as usize];
+        let slowest = self.0.lock().slowest[purpose as usize];
         slowest.filter(|&(_, came)| now - came < MEMORY).map_or(Duration::ZERO, |(took, _)| took)
     }
 
     pub fn is_crowded(&self, now: Instant) -> bool {
-        self.recent.lock().crowded_at.is_some_and(|at| now - at < MEMORY)
+        self.0.lock().crowded_at.is_some_and(|at| now - at < MEMORY)
     }
 
     /// How long reads wait in a crowd. No node of any kind is suspected before it has had as long, since every
@@ -129,13 +128,10 @@ impl Detector {
         self.slowest(purpose, now).max(least.unwrap_or_default())
     }
 
-    /// How much longer a node may be silent. A dial takes two round trips.
-    pub fn grace(&self, peer: &Peer, now: Instant) -> Duration {
-        (peer.timeout() + 2 * self.distance()).saturating_sub(peer.silence_at(now))
-    }
-
-    pub fn is_silent(&self, peer: &Peer, now: Instant) -> bool {
-        self.grace(peer, now).is_zero()
+    /// A connection that is seldom used knows no lag, so the client's slowest read counts too.
+    pub fn silence_limit(&self, lag: Duration, now: Instant) -> Duration {
+        let as_slow_as_any = self.slowest(Purpose::Read, now).min(MAX_USUAL_SILENCE);
+        as_slow_as_any.max(SILENCE_LIMIT + LAGS_OF_SILENCE * lag)
     }
 
     /// When to give the attempt up, unless more is heard of its node by then. That may have passed.
@@ -144,13 +140,14 @@ impl Detector {
         // A write's datagram is never repeated, so one that is lost would be waited for as long as its node is crowded.
         let busy_until = node.busy_until.filter(|_| attempt.purpose == Purpose::Read);
         let waits_since = busy_until.map_or(attempt.began, |until| until.max(attempt.began));
-        let unanswered = waits_since + timeout;
-        if attempt.is_last_resort { unanswered } else { unanswered.min(now + node.grace) }
+        let unanswered = waits_since + timeout + LAGS_OF_SILENCE * node.lag;
+        let silent = now + self.silence_limit(node.lag, now).saturating_sub(node.silence);
+        if attempt.is_last_resort { unanswered } else { unanswered.min(silent) }
     }
 }
 
 #[test]
-fn a_silent_node_is_left_after_the_timeout_and_a_busy_one_late() {
+fn a_silent_node_is_left_soon_and_a_busy_one_late() {
     const MS: Duration = Duration::from_millis(1);
     let (detector, began) = (Detector::default(), Instant::now());
     // The age in ms at which an attempt is given up.
@@ -158,16 +155,13 @@ fn a_silent_node_is_left_after_the_timeout_and_a_busy_one_late() {
         let attempt = Attempt { purpose, began, timeout: 1000 * MS, is_last_resort };
         (0..20_000).find(|&ms| {
             let (now, silence) = (began + ms * MS, u32::from(is_silent) * ms * MS);
-            detector.gives_up_at(
-                attempt,
-                Health { grace: (900 * MS).saturating_sub(silence), ..node },
-                now,
-            ) <= now
+            detector.gives_up_at(attempt, Health { silence, ..node }, now) <= now
         })
     };
     let (well, read, write) = (Health::default(), Purpose::Read, Purpose::Write);
     let busy = Health { busy_until: Some(began + 2000 * MS), ..well };
-    assert_eq!(given_up(read, false, true, well), Some(900));
+    assert_eq!(given_up(read, false, true, well), Some(300));
+    assert_eq!(given_up(read, false, true, Health { lag: 20 * MS, ..well }), Some(500));
     assert_eq!(given_up(read, true, true, well), Some(1000));
     assert_eq!(given_up(write, false, false, well), Some(1000));
     assert_eq!(given_up(read, false, false, busy), Some(3000));

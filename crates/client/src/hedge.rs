@@ -18,7 +18,7 @@ use tidewater_protocol::{Call, GroupId, NodeId, RpcError};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::client::Shared;
-use crate::detector::{SHORT_SILENCE, TIME_TO_ANSWER};
+use crate::detector::{SHORT_SILENCE, SILENCE_LIMIT};
 use crate::retry::{Heard, Purpose, deadline_after};
 use crate::{Client, out_of_line};
 
@@ -36,6 +36,10 @@ const MAX_SAVED_HEDGES: u8 = 3;
 
 /// A read that may not be hedged looks this often at first whether another has found a better node.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A write's node is probed this often at first, so a write from afar costs a probe or two more. Later probes are half of the
+/// write's age apart, or slow writes would fill the network with them.
+const WRITE_LOOK_INTERVAL: Duration = Duration::from_millis(60);
 
 /// For this long after a node has said that it is crowded, it is taken to be. A guess.
 const CROWDED_FOR: Duration = Duration::from_secs(3);
@@ -64,6 +68,10 @@ impl HedgeBudget {
         self.0.store((self.0.load(Relaxed) + answers).min(HedgeBudget::FULL), Relaxed);
     }
 
+    fn has_one(&self) -> bool {
+        self.0.load(Relaxed) >= ANSWERS_PER_HEDGE
+    }
+
     fn take(&self) -> bool {
         self.0.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(ANSWERS_PER_HEDGE)).is_ok()
     }
@@ -85,7 +93,7 @@ fn is_crowded(peer: &Peer) -> bool {
 impl Client {
     /// How long a read waits for a node that `usually` takes no longer than that.
     pub(crate) fn hedge_delay(&self, usually: Duration) -> Duration {
-        let distance = self.shared.detector.distance();
+        let distance = self.shared.backoff.distance();
         usually.clamp(distance + MIN_DELAY, distance + MAX_DELAY)
     }
 
@@ -102,7 +110,7 @@ impl Client {
         }
         let delay = match leg.peer.usual_wait() {
             Some(usually) => self.hedge_delay(usually),
-            None => self.shared.detector.distance() + DELAY_AFTER_HANG_UP,
+            None => self.shared.backoff.distance() + DELAY_AFTER_HANG_UP,
         };
         if let Ok(answer) = timeout_at(leg.began + delay, &mut first).await {
             return answer;
@@ -133,7 +141,9 @@ impl Client {
     async fn second_node(&self, first: Leg<'_>) -> Option<(NodeId, Peer)> {
         let Shared { routing, detector, hedges, .. } = &*self.shared;
         let slowest = detector.slowest(Purpose::Read, first.began);
-        while first.began.elapsed() < TIME_TO_ANSWER + 2 * slowest {
+        while first.began.elapsed() < SILENCE_LIMIT + 2 * slowest
+            && self.resumes_at(first.group).is_none()
+        {
             let (node, peer) = routing.rival(first.group, first.node)?;
             let is_free = routing.is_overtaken(first.node)
                 || (first.peer.silence() >= SHORT_SILENCE && first.began.elapsed() >= 2 * slowest);
@@ -143,6 +153,26 @@ impl Client {
             sleep(LOOK_INTERVAL.max(first.began.elapsed() / 4)).await;
         }
         None
+    }
+
+    /// Returns if the node of a write that went by datagram should be left. A write may take long at a node that is well, so
+    /// a probe stands in for it, and must be answered as soon as a read.
+    pub(crate) async fn until_unresponsive(&self, leg: Leg<'_>) {
+        let Shared { routing, hedges, .. } = &*self.shared;
+        while !routing.is_overtaken(leg.node) {
+            let limit = self.hedge_delay(leg.peer.usual_wait().unwrap_or_default());
+            if hedges.has_one()
+                && !is_crowded(leg.peer)
+                && timeout(limit, leg.peer.probe()).await.is_err()
+                && !is_crowded(leg.peer)
+                && let Some((other, peer)) = routing.rival(leg.group, leg.node)
+                && timeout(limit, peer.probe()).await.is_ok()
+                && hedges.take()
+            {
+                return routing.handle_overtaking(leg.node, other);
+            }
+            sleep(WRITE_LOOK_INTERVAL.max(leg.began.elapsed() / 2)).await;
+        }
     }
 
     /// Pardons a shunned node if it answers, while the caller goes on. A client that reads by datagram from the `present`

@@ -38,7 +38,7 @@ pub(crate) struct Begun {
 impl Client {
     /// Sends a read, if its set has a cached route.
     pub(crate) fn begin_read<C: Call>(&self, group: GroupId, call: &C) -> Option<(Begun, News)> {
-        if self.overtakes_reads {
+        if self.overtakes_reads || self.shared.backoff.has_failures() {
             return None;
         }
         let began = Instant::now();
@@ -64,7 +64,7 @@ impl Client {
         poll_fn(|context| match read.poll_plain_reply::<C>(context, news) {
             Poll::Ready(Some((reply, came))) => {
                 self.shared.detector.handle_waking(late_at.max(*began), came);
-                self.shared.detector.handle_round_trip(came - *began);
+                self.shared.backoff.handle_round_trip(came - *began);
                 self.shared.hedges.handle_answer();
                 Poll::Ready(Some(reply))
             }

@@ -14,8 +14,8 @@ use tidewater_protocol::node::{Hello, Welcome};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::clock::Reading;
-use crate::detector::Detector;
-use crate::retry::{Purpose, Retry};
+use crate::detector::{Detector, SILENCE_LIMIT};
+use crate::retry::{FIRST_TIMEOUT, Purpose, Retry};
 use crate::{Error, Result};
 
 /// Short against any timeout, and long against the time that a thread needs to look at its sockets.
@@ -50,7 +50,7 @@ pub(crate) async fn first_welcome(
     let mut retry = Retry::new(env, &detector, Purpose::Read, deadline);
     let (winner, first) = loop {
         greetings.push(greet(retry.failures()));
-        let timeout = peers.metadata_at(seed(retry.failures())).timeout();
+        let timeout = if retry.failures() < seeds.len() { SILENCE_LIMIT } else { FIRST_TIMEOUT };
         let failure = tokio::select! {
             biased;
             Some(greeted) = greetings.next() => match greeted {

@@ -13,12 +13,12 @@ use crate::retry::Purpose;
 use crate::routing::Route;
 
 /// Returns if the attempt that `began` on `route` needs a leader, and there is a new one. While answers are slow, it waits as
-/// long as those before it asks, and in a crowd it does not ask.
+/// long as those before it asks.
 pub(crate) async fn until_succeeded(shared: &Shared, route: &Route, began: Instant) {
     let Some(group) = route.leading else { return pending().await };
     let slowest = [Purpose::Write, Purpose::Read].map(|it| shared.detector.slowest(it, began));
     sleep_until(began + slowest[0].max(slowest[1])).await;
-    if shared.detector.is_crowded(Instant::now()) || !has_successor(shared, group, route).await {
+    if !has_successor(shared, group, route).await {
         pending().await
     }
 }

@@ -6,7 +6,6 @@
 //! The packet is never repeated, so a sealed failure proves that the write has not run. Silence proves nothing: the write is
 //! then in doubt, as after a broken connection, and only its outcome ends that. See journal/write-port.md.
 
-use std::future::pending;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -21,6 +20,7 @@ use tidewater_protocol::write::{Mutate, Outcome};
 use tidewater_protocol::{FORWARD, GroupId, RpcError};
 use tokio::time::Instant;
 
+use crate::hedge::Leg;
 use crate::retry::{Heard, Purpose, term_jump_in};
 use crate::{Client, Error, Result};
 
@@ -60,7 +60,7 @@ impl Client {
         request: &Mutate,
         deadline: Instant,
     ) -> Result<Outcome> {
-        if !self.shared.write_port.takes_write() {
+        if !self.shared.write_port.takes_write() || self.shared.backoff.has_failures() {
             return self.call(Purpose::Write, group, request, deadline).await;
         }
         let (mut retry, rewinds) = (self.retry(Purpose::Write, deadline), self.era().rewinds);
@@ -68,7 +68,9 @@ impl Client {
         let peer = route.peer.clone();
         let mut first = pin!(self.send_home(&peer, request).fuse());
         self.count_request();
-        let failure = match retry.wait_for(&peer, &mut first, pending).await {
+        let leg = Leg { group, node: route.node, peer: &peer, began: Instant::now() };
+        let better_node = || self.until_unresponsive(leg);
+        let failure = match retry.wait_for(&peer, &mut first, better_node).await {
             Ok(heard) => return Ok(self.answered(route, &retry, heard)),
             Err(failure @ RpcError::Deferred { .. }) => return Err(Error::Refused(failure)),
             // The retry loop asks the other replicas before it believes that.

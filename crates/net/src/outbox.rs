@@ -5,16 +5,21 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::pin::pin;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use futures::future::poll_fn;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Frame, FrameSender};
+use crate::{Frame, FrameKind, FrameSender};
 
 /// A batch ends once it is this large. What stays in the outbox can still be withdrawn.
 const BATCH_BYTES: usize = 256 << 10;
+
+/// About what fits into one packet.
+const PACKET_BYTES: usize = 1000;
 
 /// An emptied outbox keeps room for this many frames, so that idle connections stay small.
 const IDLE_CAPACITY_FRAMES: usize = 16;
@@ -35,6 +40,8 @@ struct Queue {
     woke_writer: bool,
     /// How many more times the writer will send as soon as it is woken.
     prompt_batches: u8,
+    /// How long the writer rests after a batch, unless a ping, a pong or a full packet waits.
+    gap: Duration,
     /// The next batch leaves no earlier than this.
     held_until: Option<Instant>,
 }
@@ -74,6 +81,15 @@ impl Outbox {
         std::mem::take(&mut queue.frames)
     }
 
+    pub fn set_gap(&self, gap: Duration) {
+        let mut queue = self.0.lock();
+        if gap < std::mem::replace(&mut queue.gap, gap)
+            && let Some(writer) = &queue.writer
+        {
+            writer.wake_by_ref();
+        }
+    }
+
     pub fn hold_until(&self, until: Instant) {
         self.0.lock().held_until.get_or_insert(until);
     }
@@ -81,6 +97,26 @@ impl Outbox {
     /// Stops a push from waking the writer, for a caller that is about to poll it anyway.
     pub fn forget_writer(&self) {
         self.0.lock().writer = None;
+    }
+
+    /// Waits out the gap after a batch.
+    async fn rest(&self) {
+        if self.0.lock().gap.is_zero() {
+            return;
+        }
+        let began = Instant::now();
+        let mut over = pin!(sleep_until(began));
+        poll_fn(|context| {
+            let mut queue = self.0.lock();
+            let is_ping = |frame: &Frame| matches!(frame.kind, FrameKind::Ping | FrameKind::Pong);
+            if queue.bytes >= PACKET_BYTES || queue.frames.iter().any(is_ping) {
+                return Poll::Ready(());
+            }
+            queue.writer = Some(context.waker().clone());
+            over.as_mut().reset(began + queue.gap);
+            over.as_mut().poll(context)
+        })
+        .await;
     }
 
     /// Waits for frames, and then may give way to other tasks, which may add more.
@@ -138,20 +174,31 @@ pub async fn send_forever(mut sender: Box<dyn FrameSender>, outbox: &Outbox) -> 
         if batch.is_empty() {
             continue;
         }
-        if let Err(error) = sender.send(batch).await {
-            return error;
+        match sender.send(batch).await {
+            Ok(()) => outbox.rest().await,
+            Err(error) => return error,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::pin::pin;
-
     use futures::FutureExt;
+    use futures::future::BoxFuture;
+    use tokio::sync::mpsc;
+    use tokio::time::sleep;
 
     use super::*;
-    use crate::FrameKind;
+
+    /// Tells when each batch was sent, and how many frames it had.
+    struct Recorder(Instant, mpsc::UnboundedSender<(u128, usize)>);
+
+    impl FrameSender for Recorder {
+        fn send(&mut self, frames: Vec<Frame>) -> BoxFuture<'_, io::Result<()>> {
+            self.1.send((self.0.elapsed().as_millis(), frames.len())).unwrap();
+            Box::pin(async { Ok(()) })
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_writer_gives_way_to_other_tasks_only_while_that_gathers_frames() {
@@ -173,5 +220,26 @@ mod tests {
             assert!(!gives_way(true).await);
         }
         assert!(gives_way(true).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gap_gathers_small_calls_but_holds_up_no_ping_or_full_packet() {
+        let (outbox, (record, mut recorded)) = (Outbox::default(), mpsc::unbounded_channel());
+        let [small, ping] = [FrameKind::Call, FrameKind::Ping].map(|kind| Frame::empty(kind, 0));
+        let full = Frame { payload: vec![0; PACKET_BYTES].into(), ..small.clone() };
+        outbox.set_gap(Duration::from_millis(25));
+        let every_10_ms = async {
+            for frame in [&small, &small, &small, &small, &ping, &full] {
+                outbox.push(frame.clone());
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            error = send_forever(Box::new(Recorder(Instant::now(), record)), &outbox) => panic!("{error}"),
+            () = every_10_ms => {}
+        }
+        let batches: Vec<_> = std::iter::from_fn(|| recorded.try_recv().ok()).collect();
+        assert_eq!(batches, [(0, 1), (25, 2), (40, 2), (50, 1)]);
     }
 }

@@ -170,20 +170,26 @@ impl Peer {
         Turn { link: self.link.clone(), place: self.link.place(), began: Instant::now() }
     }
 
-    /// Says that the server is in this region and may have a crowd of callers, so it is pinged and dialed sparingly.
+    /// Says that the server is in this region, so that [`Peer::lag`] can be measured. While there
+    /// is some, small calls wait up to a second for others to share their packet.
     pub fn near(self) -> Peer {
         self.link.set_near();
         self
     }
 
-    /// The [silence](Peer::silence) after which a caller may leave the server, or send a call again: about a second.
-    pub fn timeout(&self) -> Duration {
-        self.link.timeout
+    /// How long pings take to be answered, if they keep taking 10 ms or more. Otherwise zero.
+    pub fn lag(&self) -> Duration {
+        self.link.lag()
     }
 
     /// How long the last ping took, unless the server is [near](Peer::near).
     pub fn round_trip(&self) -> Duration {
         self.link.round_trip()
+    }
+
+    /// When a [near](Peer::near) server last answered a ping, if that took 200 ms more than the `distance` explains.
+    pub fn late_pong(&self, distance: Duration) -> Option<Instant> {
+        self.link.late_pong(distance)
     }
 
     /// Whether a call would go out without a dial.
@@ -409,7 +415,7 @@ impl Peer {
     /// How long this connection has waited for a sign of life. Zero if nothing is outstanding.
     ///
     /// For a live server that is at most a round trip, however slow its handlers are. If only
-    /// notices are sent, it can be 200 ms more, and for a [near](Peer::near) server 500.
+    /// notices are sent, it can be 200 ms more.
     pub fn silence(&self) -> Duration {
         self.link.silent_since().map_or(Duration::ZERO, |since| since.elapsed())
     }

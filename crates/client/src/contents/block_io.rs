@@ -87,7 +87,7 @@ impl Timeouts {
 
     const OF_A_USER: Timeouts = Timeouts {
         min_hedge: Duration::from_millis(20),
-        read_silence: crate::detector::TIME_TO_ANSWER,
+        read_silence: crate::detector::SILENCE_LIMIT,
         write_silence: Duration::from_secs(1),
         queueing: Duration::ZERO,
         call: Duration::from_secs(15),

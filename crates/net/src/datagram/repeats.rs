@@ -4,7 +4,7 @@
 //! repeated every late call so soon would feed each overload. So early repeats have a budget, which answers refill.
 //! That does not hold back a crowd of quiet clients, each of which has saved up its own. So a quiet client repeats early only
 //! once it has lost a packet. A repeat that is answered twice shows that it had not, as a duplicate SACK does in TCP.
-//! A later repeat needs evidence that the packet is lost and not queued: something has come from the server's port since.
+//! A later repeat needs evidence that the packet is lost and not queued: something has come from the server since.
 
 use std::time::Duration;
 
@@ -30,15 +30,17 @@ const LATE: Duration = Duration::from_millis(100);
 const MAX_REPEAT_GAP: Duration = Duration::from_millis(400);
 
 /// A call goes over the connection, where it costs the server several times as much, once it has been repeated this
-/// often to a server that is alive and not busy, and is older than its link's timeout. A stall, however long, uses up no repeats.
+/// often to a server that is alive and not busy, and is this old. A stall, however long, uses up no repeats.
 const LATE_REPEATS: u8 = 2;
+const GIVE_UP: Duration = Duration::from_millis(800);
 
 /// The best that has come from a server since a call was last sent.
 #[derive(Clone, Copy)]
 pub enum Signs {
     None,
+    Connection,
     Datagrams,
-    /// Those, and it has lately said that it is crowded.
+    /// Either, and it has lately said that it is crowded.
     Busy,
 }
 
@@ -50,12 +52,13 @@ pub enum Step {
     RepeatEarly,
     Repeat,
     UseConnection,
+    /// Datagrams no longer get through, so all calls use the connection.
+    Close,
 }
 
 /// The repeats of one call.
 pub struct Schedule {
     timeout: Duration,
-    gives_up_after: Duration,
     /// The waits are added up, so that a pause of this process is not blamed on the network.
     age: Duration,
     early_repeats: u8,
@@ -64,10 +67,9 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(timeout: Duration, gives_up_after: Duration) -> Schedule {
+    pub fn new(timeout: Duration) -> Schedule {
         Schedule {
             timeout,
-            gives_up_after,
             age: Duration::ZERO,
             early_repeats: 0,
             late_repeats: 0,
@@ -94,7 +96,7 @@ impl Schedule {
     }
 
     pub fn handle_timeout(&mut self, signs: Signs) -> Step {
-        let is_hopeless = self.age >= self.gives_up_after.max(self.repeated_at + 2 * LATE)
+        let is_hopeless = self.age >= GIVE_UP.max(self.repeated_at + 2 * LATE)
             && self.late_repeats >= LATE_REPEATS;
         let next_repeat = self.repeated_at + self.repeated_at.min(MAX_REPEAT_GAP);
         match signs {
@@ -103,6 +105,7 @@ impl Schedule {
                 Step::RepeatEarly
             }
             Signs::None => Step::Wait,
+            Signs::Connection if is_hopeless => Step::Close,
             Signs::Datagrams if is_hopeless => Step::UseConnection,
             _ if self.age < self.timeout.max(next_repeat) => Step::Wait,
             _ => {
@@ -171,9 +174,8 @@ impl RepeatTimer {
 #[test]
 fn what_is_sent_again_depends_on_the_signs_of_life() {
     use Step::*;
-    const GIVE_UP: Duration = Duration::from_millis(1000);
     let check = |signs, late: &[(u128, Step)]| {
-        let (mut schedule, mut steps) = (Schedule::new(MIN_SLACK, GIVE_UP), Vec::new());
+        let (mut schedule, mut steps) = (Schedule::new(MIN_SLACK), Vec::new());
         while schedule.age < GIVE_UP {
             schedule.next_wait();
             steps.push((schedule.age.as_millis(), schedule.handle_timeout(signs)));
@@ -182,10 +184,8 @@ fn what_is_sent_again_depends_on_the_signs_of_life() {
         assert_eq!(steps.split_at(2), (&[(5, RepeatEarly), (15, RepeatEarly)][..], late));
     };
     check(Signs::None, &[]);
-    check(
-        Signs::Datagrams,
-        &[(100, Repeat), (200, Repeat), (400, Repeat), (800, Repeat), (1000, UseConnection)],
-    );
+    check(Signs::Connection, &[(100, Repeat), (200, Repeat), (400, Repeat), (800, Close)]);
+    check(Signs::Datagrams, &[(100, Repeat), (200, Repeat), (400, Repeat), (800, UseConnection)]);
     check(Signs::Busy, &[(100, Repeat), (200, Repeat), (400, Repeat), (800, Repeat)]);
 }
 
@@ -206,11 +206,11 @@ fn a_quiet_client_repeats_early_only_while_it_knows_of_a_loss() {
 }
 
 #[test]
-fn an_answer_that_ends_a_long_stall_does_not_send_a_call_to_the_connection() {
-    let mut schedule = Schedule::new(MIN_SLACK, Duration::from_secs(1));
-    while schedule.age < Duration::from_secs(3) {
+fn a_pong_that_ends_a_long_stall_does_not_show_that_datagrams_are_blocked() {
+    let mut schedule = Schedule::new(MIN_SLACK);
+    while schedule.age < 3 * GIVE_UP {
         schedule.next_wait();
         schedule.handle_timeout(Signs::None);
     }
-    assert_eq!(schedule.handle_timeout(Signs::Datagrams), Step::Repeat);
+    assert_eq!(schedule.handle_timeout(Signs::Connection), Step::Repeat);
 }

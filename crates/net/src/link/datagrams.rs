@@ -1,9 +1,8 @@
 //! A link's use of [datagrams](crate::datagram), and its falling back on the connection.
 //!
 //! Reads go over the connection until a probe has shown that datagrams get through, so a firewall costs no call any
-//! time. Neither a stall nor a queue sends them back there. A late datagram counts toward the link's silence, and at
-//! first causes only probes, which the port answers. Once the link's timeout has passed, the server is pinged. If it turns out
-//! that only datagrams have stopped, reads take the connection, and the probes begin again under the same ticket.
+//! time. Neither a stall nor a queue sends them back there. A late datagram counts toward the link's silence, and has the
+//! server pinged. If only datagrams stop, the probes begin again under the same ticket.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -18,7 +17,7 @@ use tidewater_protocol::RpcError;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::{Link, SILENCE, State};
+use super::{Link, PING_INTERVAL, SILENCE, State};
 use crate::datagram::{
     Channel, Ending, Event, GetTicket, News, OpenCall, Outgoing, Schedule, Signs, Step, Ticket,
 };
@@ -33,16 +32,17 @@ const READS_BEFORE_TICKET: u8 = 4;
 const REST: Duration = Duration::from_secs(1);
 const REST_IF_BLOCKED: Duration = Duration::from_secs(30);
 
-/// For this long after a server has said that it is crowded, a call that it does not answer is neither repeated nor late
-/// before it has the second age. Guesses.
+/// For this long after a server has said that it is crowded, a datagram that it does not answer is no sign of a firewall,
+/// and is no sign of anything before it has the second age. Guesses.
 const BUSY_COUNTS_FOR: Duration = Duration::from_secs(3);
-const BUSY_TIMEOUT: Duration = Duration::from_millis(400);
+const BUSY_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// A call that has been held gets no early repeat, so it need not be looked at any sooner.
 const CROWDED_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// A port that has been silent for this long is probed, and again as often.
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A queue in the network shows only in a late pong, which counts in the same way until a timely one comes. This outlasts
+/// the rests of a quiet client.
+const LATE_PONG_COUNTS_FOR: Duration = Duration::from_secs(10);
 
 /// While a write that went by datagram is unanswered, its server is probed this often, or once in half of the write's age if that
 /// is longer. Most writes end sooner, even from afar.
@@ -54,7 +54,11 @@ pub enum Datagrams {
     },
     /// A task is getting a ticket, probing or resting.
     Pending,
-    Open(Arc<Channel>),
+    Open {
+        channel: Arc<Channel>,
+        /// Dropping it has that task probe again.
+        _is_open: oneshot::Sender<()>,
+    },
 }
 
 impl Default for Datagrams {
@@ -74,7 +78,7 @@ pub enum Way {
 impl State {
     pub(super) fn channel(&self) -> Option<&Arc<Channel>> {
         match &self.datagrams {
-            Datagrams::Open(channel) => Some(channel),
+            Datagrams::Open { channel, .. } => Some(channel),
             Datagrams::Unused { .. } | Datagrams::Pending => None,
         }
     }
@@ -88,7 +92,7 @@ impl Link {
             return Way::Connection;
         }
         match &mut state.datagrams {
-            Datagrams::Open(channel) => {
+            Datagrams::Open { channel, .. } => {
                 prefetch(&**channel);
                 Way::Datagram(channel.clone())
             }
@@ -111,7 +115,7 @@ impl Link {
                 // If a probe is deferred, the channel's task sends it again.
                 let (opening, run) = (pin!(self.keep_open(&channel, opening)), pin!(channel.run()));
                 _ = timeout_at(renew_at, select(opening, run)).await;
-                self.keep_to_connection();
+                self.state.lock().datagrams = Datagrams::Pending;
                 channel.close();
                 if channel.heard().is_some() { REST } else { REST_IF_BLOCKED }
             }
@@ -133,9 +137,18 @@ impl Link {
         Ok(channel.ok().map(|channel| (channel, renew_at)))
     }
 
-    /// Whether datagrams get through within the link's timeout.
+    /// Whether datagrams get through.
     pub async fn probe(&self, channel: &Arc<Channel>) -> bool {
-        probe_with(channel, Bytes::new(), self.timeout).await
+        self.probe_with(channel, Bytes::new()).await
+    }
+
+    async fn probe_with(&self, channel: &Arc<Channel>, message: Bytes) -> bool {
+        // The probe has no method, so the server declines it.
+        let (heard, probe) = (channel.heard(), Outgoing::read(0, message, 0));
+        if let Some(open) = channel.clone().call(probe, Instant::now()) {
+            Box::pin(self.until_answered(open)).await;
+        }
+        channel.heard() != heard
     }
 
     /// Lets reads use the channel whenever a probe has come back. Never returns.
@@ -148,57 +161,11 @@ impl Link {
                 rest = (2 * rest).min(REST_IF_BLOCKED / 2);
                 continue;
             }
-            self.state.lock().datagrams = Datagrams::Open(channel.clone());
+            let (_is_open, blocked) = oneshot::channel();
+            self.state.lock().datagrams = Datagrams::Open { channel: channel.clone(), _is_open };
             (opening, rest) = (None, REST);
-            loop {
-                self.late.notified().await;
-                if Box::pin(self.is_blocked(channel)).await {
-                    break;
-                }
-                self.state.lock().late_since = None;
-            }
-            self.keep_to_connection();
-            channel.doubt();
-            channel.decline_all();
+            _ = blocked.await;
         }
-    }
-
-    fn keep_to_connection(&self) {
-        let mut state = self.state.lock();
-        (state.datagrams, state.late_since) = (Datagrams::Pending, None);
-    }
-
-    /// Nothing has come by datagram `since` a call left.
-    fn handle_late(&self, since: Instant) {
-        let mut state = self.state.lock();
-        if state.late_since.is_none() && state.channel().is_some() {
-            state.late_since = Some(since);
-            self.late.notify_one();
-        }
-    }
-
-    /// Follows a late datagram up, until the port answers or the server turns out to answer only on the connection. This goes
-    /// on if the call has gone elsewhere, so that no later call has to find out again.
-    async fn is_blocked(&self, channel: &Arc<Channel>) -> bool {
-        let Some(since) = self.state.lock().late_since else { return false };
-        let has_answered = || channel.heard().max(channel.busy_until()) > Some(since);
-        sleep_until(since + PROBE_INTERVAL).await;
-        let left = self.timeout.saturating_sub(since.elapsed()).max(PROBE_INTERVAL);
-        if has_answered() || probe_with(channel, Bytes::new(), left).await {
-            return false;
-        }
-        let heard = self.heard();
-        while self.heard() == heard && !has_answered() {
-            {
-                let mut state = self.state.lock();
-                if !state.is_waiting() {
-                    self.ping(&mut state, Instant::now());
-                }
-            }
-            sleep(PROBE_INTERVAL / 4).await;
-        }
-        // After a stall, the pong may only have been the first to come.
-        !has_answered() && !probe_with(channel, Bytes::new(), PROBE_INTERVAL).await
     }
 
     pub async fn ticket(&self) -> Result<Option<Ticket>, RpcError> {
@@ -236,10 +203,7 @@ impl Link {
             let began = Instant::now();
             loop {
                 sleep(WRITE_PROBE_INTERVAL.max(began.elapsed() / 2)).await;
-                let (recall, sent) = (Bytes::copy_from_slice(&id.to_le_bytes()), Instant::now());
-                if !probe_with(&channel, recall, PROBE_INTERVAL).await {
-                    self.handle_late(sent - WRITE_PROBE_INTERVAL);
-                }
+                self.probe_with(&channel, Bytes::copy_from_slice(&id.to_le_bytes())).await;
             }
         };
         let event = tokio::select! {
@@ -256,25 +220,31 @@ impl Link {
 
     /// Repeats a call until it is answered or had better go over the connection.
     pub async fn until_answered(&self, mut open: OpenCall) -> Ending {
-        let mut schedule = Schedule::new(open.timeout, self.timeout);
+        let mut schedule = Schedule::new(open.timeout);
         let mut last_sent = open.sent.unwrap_or_else(Instant::now);
-        let mut timer = pin!(sleep_until(last_sent + schedule.next_wait()));
+        let (mut timer, mut was_silent) =
+            (pin!(sleep_until(last_sent + schedule.next_wait())), false);
         loop {
             let event = poll_fn(|context| match open.poll_event(context) {
                 Poll::Pending if open.sent.is_some() => timer.as_mut().poll(context).map(|()| None),
                 event => event.map(Some),
             });
             match event.await {
-                Some(Event::Ended(ending)) => return ending,
+                Some(Event::Ended(ending)) => {
+                    if was_silent && ending.is_some() {
+                        self.state.lock().silent_since = None;
+                    }
+                    return ending;
+                }
                 Some(Event::Held) => continue,
                 Some(Event::Sent(sent)) => {
-                    (schedule, last_sent) =
-                        (Schedule::new(open.timeout.max(CROWDED_TIMEOUT), self.timeout), sent)
+                    (schedule, last_sent) = (Schedule::new(open.timeout.max(CROWDED_TIMEOUT)), sent)
                 }
                 None => {
                     let signs = self.signs_of_life(&open.channel, &schedule, last_sent)?;
                     if schedule.is_late() && matches!(signs, Signs::None) {
                         open.handle_silence();
+                        was_silent = true;
                     }
                     let is_repeated = match schedule.handle_timeout(signs) {
                         Step::Wait => false,
@@ -284,6 +254,10 @@ impl Link {
                             open.repeat(false)
                         }
                         Step::UseConnection => return None,
+                        Step::Close => {
+                            self.handle_blockage(&open.channel);
+                            return None;
+                        }
                     };
                     self.state.lock().repeats += u64::from(is_repeated);
                 }
@@ -292,55 +266,50 @@ impl Link {
         }
     }
 
-    /// What has come from the port since a call was `last_sent`, unless the link is down.
+    fn handle_blockage(&self, channel: &Channel) {
+        channel.doubt();
+        channel.decline_all();
+        let datagrams = &mut self.state.lock().datagrams;
+        if let Datagrams::Open { .. } = datagrams {
+            *datagrams = Datagrams::Pending;
+        }
+    }
+
+    /// What has come from the server since a call was `last_sent`, unless the link is down. If nothing has and the call is
+    /// late, the server is silent, and is pinged in time.
     fn signs_of_life(
         &self,
         channel: &Channel,
         schedule: &Schedule,
         last_sent: Instant,
     ) -> Option<Signs> {
-        if self.state.lock().down.is_some() {
+        let (answered, busy_until, now) = (channel.heard(), channel.busy_until(), Instant::now());
+        let mut state = self.state.lock();
+        let heard = answered.max(state.flow.heard);
+        if state.down.is_some() {
             return None;
         }
-        let now = Instant::now();
-        let is_busy = channel.busy_until().is_some_and(|until| now < until + BUSY_COUNTS_FOR);
-        Some(match channel.heard() > Some(last_sent) {
-            _ if is_busy && schedule.age() < BUSY_TIMEOUT => Signs::None,
-            true if is_busy => Signs::Busy,
-            true => Signs::Datagrams,
-            false => {
-                if schedule.is_late() {
-                    self.handle_late(last_sent);
-                }
-                Signs::None
-            }
-        })
-    }
-}
-
-/// Whether the port answers anything within about that `time`. The intervals are counted, so that a pause of this process is not
-/// blamed on the network.
-async fn probe_with(channel: &Arc<Channel>, message: Bytes, time: Duration) -> bool {
-    // The probe has no method, so the server declines it.
-    let (heard, probe) = (channel.heard(), Outgoing::read(0, message, 0));
-    let (mut open, mut left) = (channel.clone().call(probe, Instant::now()), time);
-    while !left.is_zero() && channel.heard() == heard {
-        let (wait, answer) = (left.min(PROBE_INTERVAL), async {
-            match &mut open {
-                Some(open) => {
-                    while !matches!(poll_fn(|it| open.poll_event(it)).await, Event::Ended(_)) {}
-                }
-                // The channel is full of calls, which do as probes.
-                None => std::future::pending().await,
-            }
-        });
-        if timeout(wait, answer).await.is_ok() {
-            break;
+        let late_pong = state.lag.late_pong(Duration::ZERO);
+        let is_busy = busy_until.is_some_and(|until| now < until + BUSY_COUNTS_FOR)
+            || late_pong.is_some_and(|came| now < came + LATE_PONG_COUNTS_FOR);
+        if is_busy && schedule.age() < BUSY_TIMEOUT {
+            return Some(Signs::None);
         }
-        left -= wait;
-        open.iter_mut()
-            .filter(|it| it.sent.is_some() && !left.is_zero())
-            .for_each(|it| _ = it.repeat(false));
+        if heard > Some(last_sent) {
+            return Some(match () {
+                () if is_busy => Signs::Busy,
+                () if answered > Some(last_sent) => Signs::Datagrams,
+                () => Signs::Connection,
+            });
+        }
+        if schedule.is_late() {
+            let silence = heard.map_or(Duration::MAX, |heard| now - heard).min(schedule.age());
+            if silence >= PING_INTERVAL && state.is_ping_due(now) && !self.is_backed_up() {
+                self.ping(&mut state, now);
+            }
+            state.silent_since = Some(state.silent_since.unwrap_or(now).min(now - silence));
+            self.used.notify_one();
+        }
+        Some(Signs::None)
     }
-    channel.heard() != heard
 }

@@ -1,8 +1,8 @@
 //! One lazily made connection to one server, and the calls that are open on it.
 //!
 //! A link rests until it is used, then gets a connection (`dialing`), and keeps it until it fails or
-//! the server falls silent (`pinging`, `witness`). It also tells callers whether a slow call is only
-//! waiting behind bytes that are moving (`flow`).
+//! the server falls silent (`pinging`, `witness`). It also tells callers how congested the way is
+//! (`lag`), and whether a slow call is only waiting behind bytes that are moving (`flow`).
 //! Small reads may go beside the connection (`datagrams`).
 //!
 //! When a connection ends, a call that had not left the outbox certainly did not run. One that had
@@ -11,12 +11,12 @@
 mod datagrams;
 mod dialing;
 mod flow;
+mod lag;
 mod pinging;
 mod round_trip;
 mod witness;
 
 use std::mem::take;
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -32,16 +32,13 @@ use datagrams::Datagrams;
 pub use datagrams::Way;
 use flow::Flow;
 pub use flow::Place;
+use lag::Lag;
+pub use lag::MAX_GAP;
 pub use pinging::{PING_INTERVAL, SILENCE, STARVED_SILENCE};
 use round_trip::RoundTrip;
 
 /// The most calls that can be open on one connection.
 pub const MAX_OPEN_CALLS: usize = 16_384;
-
-/// A server that has been silent for so many milliseconds may be dialed, sent a call again, or left. Before that, silence causes
-/// only datagrams and a ping. Each link draws its own, so that a crowd does not move at once. Much more would take a write
-/// past the 1.5 s that a fault may cost it.
-const TIMEOUTS_MS: Range<u64> = 900..1100;
 
 /// Notices are dropped while this much is waiting to be sent.
 const MAX_QUEUED_FRAMES: usize = 2 * MAX_OPEN_CALLS;
@@ -81,16 +78,12 @@ pub struct Link {
     /// The node that must be at the address, if any one must.
     expected: Expected,
     max_silence: Duration,
-    /// One of [`TIMEOUTS_MS`].
-    pub timeout: Duration,
     audience: PushHandler,
     state: Mutex<State>,
     /// Pushed to only under the lock on `state`, so its frames are in order of id.
     outbox: Outbox,
     /// Wakes the link's task when an idle link is used, or one that is down is tried.
     used: Notify,
-    /// Wakes the channel's task when a datagram is late.
-    late: Notify,
     /// Another link to the same server. While that hears from it, this one is only starved.
     witness: OnceLock<Arc<Link>>,
 }
@@ -103,15 +96,13 @@ struct State {
     is_connected: bool,
     /// When the oldest thing was sent that no sign of life has followed.
     silent_since: Option<Instant>,
-    /// The same for datagrams, once one is late. It is cleared only a moment after the next answer.
-    late_since: Option<Instant>,
-    last_ping: Option<Instant>,
     /// Counts signs of life.
     heard: u64,
     /// How many connections have broken since the last of them.
     barren_connections: u32,
     flow: Flow,
-    /// Whether this is one of a crowd of clients in the server's region, which pings and dials sparingly.
+    lag: Lag,
+    /// Whether it measures lag. Far away, a long round trip is only distance.
     is_near: bool,
     /// Zero if it is near.
     round_trip: RoundTrip,
@@ -144,22 +135,8 @@ impl Link {
         max_silence: Duration,
         audience: PushHandler,
     ) -> Link {
-        let (state, outbox, used, late, witness) = Default::default();
-        let jitter_ms = env.random() % (TIMEOUTS_MS.end - TIMEOUTS_MS.start);
-        let timeout = Duration::from_millis(TIMEOUTS_MS.start + jitter_ms);
-        Link {
-            env,
-            address,
-            expected,
-            max_silence,
-            timeout,
-            audience,
-            state,
-            outbox,
-            used,
-            late,
-            witness,
-        }
+        let (state, outbox, used, witness) = Default::default();
+        Link { env, address, expected, max_silence, audience, state, outbox, used, witness }
     }
 
     /// Queues a call, and returns its id and where its answer will arrive.
@@ -170,6 +147,9 @@ impl Link {
             return Err(RpcError::Busy);
         }
         let id = self.queue(&mut state, frame)?;
+        if state.is_near && !state.calls.is_empty() {
+            state.lag.handle_overlap(Instant::now());
+        }
         state.calls.insert(id, sender);
         Ok((id, answer))
     }
@@ -204,9 +184,7 @@ impl Link {
     /// Since when the server has owed a sign of life, and given none here, by datagram or to the witness.
     pub fn silent_since(&self) -> Option<Instant> {
         let state = self.state.lock();
-        let late_since = state.late_since.map(|since| state.flow.heard.unwrap_or(since).max(since));
-        let since = state.silent_since.into_iter().chain(late_since).min()?;
-        let since = Some(since).max(state.channel().and_then(|it| it.heard()));
+        let since = Some(state.silent_since?).max(state.channel().and_then(|it| it.heard()));
         let since = since.max(state.channel().and_then(|it| it.busy_until()));
         drop(state);
         since.max(self.witnessed())
@@ -238,8 +216,16 @@ impl Link {
         self.state.lock().heard
     }
 
+    pub fn lag(&self) -> Duration {
+        self.state.lock().lag.get(Instant::now())
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.state.lock().round_trip.get()
+    }
+
+    pub fn late_pong(&self, distance: Duration) -> Option<Instant> {
+        self.state.lock().lag.late_pong(distance)
     }
 
     pub fn is_connected(&self) -> bool {
@@ -295,8 +281,9 @@ impl Link {
             let mut state = self.state.lock();
             (state.down, state.is_connected) = (None, true);
             state.silent_since = None;
-            state.origin = connection.origin;
+            (state.lag, state.origin) = (Lag::default(), connection.origin);
             state.is_meta = matches!(connection.role, Role::Meta(_));
+            self.outbox.set_gap(Duration::ZERO);
             // A slow dial may have waited for a cut to end, and must not count for long.
             if state.round_trip.get() >= PING_INTERVAL {
                 self.ping(&mut state, Instant::now());
@@ -360,7 +347,12 @@ impl End for &Link {
         (state.heard, state.barren_connections) = (state.heard + 1, 0);
         state.flow.handle(&frames, now);
         for pong in frames.iter().filter(|frame| frame.kind == FrameKind::Pong) {
+            state.lag.handle_pong(pong.id, now);
             state.round_trip.handle_pong(pong.id, now);
+            self.outbox.set_gap(state.lag.gap(now));
+            if state.lag.may_have_been_a_stall() {
+                self.ping(&mut state, now);
+            }
         }
         let answers: Vec<_> = frames
             .into_iter()

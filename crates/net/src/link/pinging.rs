@@ -2,13 +2,11 @@
 //!
 //! A handler may take any time, so a missing answer proves nothing. But a server answers a ping at
 //! once. So a link pings while anything is outstanding, and hangs up only if nothing at all comes back.
-//!
-//! A crowd's pings would load a server just when it is busy. So a client pings a metadata node only after a silence, ever
-//! more rarely, and not at all while the node's datagrams say that it is crowded.
 
 use std::mem::replace;
 use std::time::Duration;
 
+use tidewater_protocol::codec;
 use tokio::time::{Instant, sleep};
 
 use super::{Link, State};
@@ -28,19 +26,13 @@ pub const STARVED_SILENCE: Duration = Duration::from_secs(15);
 /// that hung up on a node for being overloaded would all come back with a handshake.
 const NEAR_SILENCE: Duration = Duration::from_secs(6);
 
-/// Such a link first pings after this much silence, and up to an interval more. That leaves the pong half of the link's timeout.
-const NEAR_PING_AFTER: Duration = Duration::from_millis(300);
+/// Where there is lag, a link waits longer by this many times the lag, since dialing again would
+/// only add to the congestion.
+const LAGS_OF_SILENCE: u32 = 40;
 
 impl State {
-    /// A ping behind one that is unanswered tells nothing new, unless that was lost. So those are ever further apart.
-    fn is_near_ping_due(&self, now: Instant) -> bool {
-        let Some(since) = self.silent_since.or(self.flow.heard) else { return true };
-        let due = match self.last_ping.filter(|&last| self.silent_since.is_some() && last >= since)
-        {
-            Some(last) => last + (last - since).max(NEAR_PING_AFTER),
-            None => since + NEAR_PING_AFTER,
-        };
-        now >= due && !self.is_known_busy(now)
+    pub(super) fn is_ping_due(&self, now: Instant) -> bool {
+        self.lag.is_ping_due(now) && !self.is_known_busy(now)
     }
 
     /// A server that has just said that it is crowded, or when to come back, has shown that it lives.
@@ -55,7 +47,7 @@ impl Link {
     pub(super) async fn until_silent(&self) {
         // Adding up the intervals, not reading the clock, keeps a pause of this process from being
         // blamed on the server.
-        let (mut quiet_intervals, mut heard) = (0, self.heard());
+        let (mut silence, mut heard) = (Duration::ZERO, self.heard());
         loop {
             self.until_waiting().await;
             sleep(PING_INTERVAL).await;
@@ -63,25 +55,30 @@ impl Link {
             let (mut state, now) = (self.state.lock(), Instant::now());
             let is_alive =
                 replace(&mut heard, state.heard) < state.heard || state.is_known_busy(now);
-            quiet_intervals = if is_alive { 0 } else { quiet_intervals + 1 };
-            let (max_silence, is_ping_due) = match state.is_near {
-                true => (NEAR_SILENCE, state.is_near_ping_due(now)),
-                false => (max_silence.max(2 * state.round_trip.get()), true),
+            silence = if is_alive { Duration::ZERO } else { silence + PING_INTERVAL };
+            let max_silence = if state.is_near {
+                NEAR_SILENCE
+            } else {
+                max_silence.max(2 * state.round_trip.get())
             };
-            if PING_INTERVAL * quiet_intervals >= max_silence {
+            if silence >= max_silence + LAGS_OF_SILENCE * state.lag.get(now) {
                 return;
             }
-            if state.is_waiting() && is_ping_due && !self.is_backed_up() {
+            self.outbox.set_gap(state.lag.gap(now));
+            if state.is_waiting() && state.is_ping_due(now) && !self.is_backed_up() {
                 self.ping(&mut state, now);
             }
         }
     }
 
+    /// A ping tells the server the gap, so that it gathers its answers too.
     pub(super) fn ping(&self, state: &mut State, now: Instant) {
-        let queued = self.queue(state, Frame::empty(FrameKind::Ping, 0));
-        state.last_ping = Some(Instant::now());
-        if let (Ok(id), false) = (queued, state.is_near) {
-            state.round_trip.handle_ping(id, now);
+        let message = codec::encode_message(&state.lag.gap(now));
+        let queued = self.queue(state, Frame { message, ..Frame::empty(FrameKind::Ping, 0) });
+        match queued {
+            Ok(id) if state.is_near => state.lag.handle_ping(id, now),
+            Ok(id) => state.round_trip.handle_ping(id, now),
+            Err(_) => {}
         }
     }
 }

@@ -33,7 +33,7 @@ impl Link {
             return self.max_silence;
         };
         let mut state = witness.state.lock();
-        if now >= since + DOUBT && !witness.is_backed_up() {
+        if now >= since + DOUBT && state.lag.is_ping_due(now) && !witness.is_backed_up() {
             witness.ping(&mut state, now);
         }
         let is_alive = state.flow.heard.is_some_and(|heard| now - heard < SILENCE);

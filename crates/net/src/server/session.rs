@@ -7,6 +7,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_protocol::{Method, Role, RpcError, codec};
@@ -22,6 +23,7 @@ use super::traffic::{Answered, Arrival};
 use super::turns::FairScheduler;
 use super::waiting::{Started, Waiting};
 use crate::exchange::{End, exchange};
+use crate::link::MAX_GAP;
 use crate::outbox::Outbox;
 use crate::{Connection, Env, Frame, FrameKind, Line, Router};
 
@@ -178,7 +180,7 @@ impl Session<'_> {
     fn handle(&mut self, frame: Frame, arrived: Instant) {
         match frame.kind {
             FrameKind::Call => self.start(frame, arrived),
-            FrameKind::Ping => self.outbox.push(Frame::empty(FrameKind::Pong, frame.id)),
+            FrameKind::Ping => self.pong(frame),
             FrameKind::Notice => {
                 if let Err(failure) =
                     self.router.notice(&self.role, &self.line, &self.budget, frame)
@@ -188,6 +190,13 @@ impl Session<'_> {
             }
             FrameKind::Reply | FrameKind::RpcError | FrameKind::Pong => {}
         }
+    }
+
+    /// A caller that gathers its calls says for how long, and its answers are gathered too.
+    fn pong(&mut self, ping: Frame) {
+        let gap: Duration = codec::decode_message(&ping.message).unwrap_or_default();
+        self.outbox.set_gap(gap.min(MAX_GAP) / 2);
+        self.outbox.push(Frame::empty(FrameKind::Pong, ping.id));
     }
 
     fn start(&mut self, frame: Frame, arrived: Instant) {

@@ -166,16 +166,13 @@ async fn another_node_at_the_address_is_not_called() {
 }
 
 #[tokio::test]
-async fn a_slow_link_to_a_near_server_carries_every_call_and_keeps_one_open() {
+async fn a_slow_link_shows_as_lag_and_still_carries_every_call() {
     let fixture = Fixture::new();
     let (peer, _cut) = proxied(&fixture, Duration::from_millis(250)).await;
     let peer = peer.near();
-    eventually(async || echo(&peer).await.is_ok()).await;
-    let (open, heard) = (peer.call(&Wait(())), peer.heard());
-    eventually(async || peer.heard() >= heard + 2).await;
+    let _keeps_it_pinging = peer.call(&Wait(()));
+    eventually(async || echo(&peer).await.is_ok() && !peer.lag().is_zero()).await;
     echo(&peer).await.unwrap();
-    fixture.service.gate.send_replace(true);
-    assert_eq!(open.await, Ok(()));
 }
 
 /// Confirming a read rests on this: an answer was made after its own call was sent.

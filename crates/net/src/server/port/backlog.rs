@@ -44,7 +44,6 @@ pub struct Backlog<P> {
     lines: HashMap<u32, Line<P>>,
     turns: Turns,
     returns: Returns,
-    booked: HashMap<(u64, u32), Instant>,
     pace: Pace,
 }
 
@@ -65,11 +64,7 @@ impl Pace {
             Verdict::Defer(_) => 1,
         };
         if now - *began >= PACE_WINDOW {
-            let latest = ((now - *began) * DEFERRALS_PER_CALL).checked_div(*work);
-            self.per_call = match self.per_call.zip(latest).filter(|_| books()) {
-                Some((old, new)) => Some((old * 7 + new.min(4 * old)) / 8),
-                None => latest,
-            };
+            self.per_call = ((now - *began) * DEFERRALS_PER_CALL).checked_div(*work);
             self.window = None;
         }
     }
@@ -78,15 +73,7 @@ impl Pace {
 struct Line<P> {
     turn: Turn,
     /// With when each came, and how many calls it has.
-    packets: VecDeque<Packet<P>>,
-    returned: VecDeque<Packet<P>>,
-}
-
-type Packet<P> = (Instant, u32, u64, P);
-
-fn books() -> bool {
-    static ON: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-    *ON.get_or_init(|| std::env::var_os("TW_BOOK").is_some())
+    packets: VecDeque<(Instant, u32, P)>,
 }
 
 /// The work that a line will have had when its turn comes, and a serial number to break ties.
@@ -117,13 +104,7 @@ pub enum Verdict {
 impl<P> Default for Backlog<P> {
     fn default() -> Backlog<P> {
         let (lines, turns, pace) = Default::default();
-        Backlog {
-            lines,
-            turns,
-            returns: Returns::new(MAX_WAIT..=MAX_PAUSE * if books() { 4 } else { 1 }),
-            booked: HashMap::default(),
-            pace,
-        }
+        Backlog { lines, turns, returns: Returns::new(MAX_WAIT..=MAX_PAUSE), pace }
     }
 }
 
@@ -132,25 +113,12 @@ impl<P> Backlog<P> {
         self.lines.is_empty()
     }
 
-    #[cfg(test)]
     pub fn push(&mut self, uid: u32, came: Instant, calls: u32, packet: P) {
-        self.push_of(0, uid, came, calls, packet)
-    }
-
-    pub fn push_of(&mut self, ticket: u64, uid: u32, came: Instant, calls: u32, packet: P) {
         if self.lines.get(&uid).map_or(1, |it| it.packets.len()) * self.lines.len() >= MAX_PACKETS {
             return;
         }
-        let new = || Line {
-            turn: self.turns.add(uid, self.turns.work),
-            packets: VecDeque::new(),
-            returned: VecDeque::new(),
-        };
-        let line = self.lines.entry(uid).or_insert_with(new);
-        let is_back = self.booked.get(&(ticket, uid)).is_some_and(|&due| came + MAX_WAIT >= due)
-            && self.booked.remove(&(ticket, uid)).is_some_and(|due| came < due + MAX_PAUSE);
-        (if is_back { &mut line.returned } else { &mut line.packets })
-            .push_back((came, calls, ticket, packet));
+        let new = || Line { turn: self.turns.add(uid, self.turns.work), packets: VecDeque::new() };
+        self.lines.entry(uid).or_insert_with(new).packets.push_back((came, calls, packet));
     }
 
     /// A call of that user has taken this much more `work` than a lookup.
@@ -165,30 +133,14 @@ impl<P> Backlog<P> {
         let ((work, _), uid) = self.turns.uids.pop_first()?;
         self.turns.work = work;
         let line = self.lines.get_mut(&uid).expect("each turn is a line's");
-        let is_back = !line.returned.is_empty()
-            && line.packets.front().is_none_or(|it| now - it.0 < MAX_WAIT);
-        let (came, calls, ticket, packet) =
-            (if is_back { &mut line.returned } else { &mut line.packets })
-                .pop_front()
-                .expect("no line is empty");
-        match line.packets.is_empty() && line.returned.is_empty() {
+        let (came, calls, packet) = line.packets.pop_front().expect("no line is empty");
+        match line.packets.is_empty() {
             true => drop(self.lines.remove(&uid)),
             false => line.turn = self.turns.add(uid, work + u64::from(calls.max(1))),
         }
         let verdict = match now - came {
-            waited if waited < MAX_WAIT * if is_back { 5 } else { 1 } => {
-                Verdict::Serve { is_crowded: is_back || waited >= CROWDED_WAIT }
-            }
-            _ => {
-                let pause = self.book_return(uid, calls, now);
-                if books() {
-                    if self.booked.len() == self.booked.capacity() {
-                        self.booked.retain(|_, due| now < *due + MAX_PAUSE);
-                    }
-                    self.booked.insert((ticket, uid), now + pause);
-                }
-                Verdict::Defer(pause)
-            }
+            waited if waited < MAX_WAIT => Verdict::Serve { is_crowded: waited >= CROWDED_WAIT },
+            _ => Verdict::Defer(self.book_return(uid, calls, now)),
         };
         self.pace.handle_verdict(verdict, calls, now);
         // Time without a backlog says nothing of how fast the port can be.
@@ -199,13 +151,6 @@ impl<P> Backlog<P> {
     pub fn book_return(&mut self, uid: u32, calls: u32, now: Instant) -> Duration {
         let longest = MAX_RETURN_GAP.max(calls * MAX_RETURN_GAP_PER_CALL);
         let users = self.lines.len().max(1) as u32;
-        if books()
-            && let Some(per_call) = self.pace.per_call
-        {
-            let gap =
-                per_call.min(MAX_RETURN_GAP).saturating_mul(calls.max(1)).saturating_mul(users);
-            return self.returns.book(uid, gap, now);
-        }
         let paced =
             self.pace.per_call.map(|it| it.saturating_mul(2 * calls.max(1)).saturating_mul(users));
         self.returns.book(uid, paced.map_or(longest, |it| it.min(longest)), now)

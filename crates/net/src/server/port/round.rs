@@ -203,13 +203,7 @@ impl<F: FastPath> Round<F> {
     fn take_from_backlog(&mut self) -> bool {
         let mut backlog = self.shared.backlog.lock();
         self.sorted.drain(..).for_each(|packet| {
-            backlog.push_of(
-                packet.to.caller.ticket(),
-                packet.to.share,
-                packet.came,
-                packet.calls().count() as u32,
-                packet,
-            )
+            backlog.push(packet.to.share, packet.came, packet.calls().count() as u32, packet)
         });
         self.charges.drain(..).for_each(|(uid, work)| backlog.charge(uid, work));
         let (mut taken, mut calls) = (Vec::new(), self.intake.calls_in_round());
