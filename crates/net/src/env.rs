@@ -2,11 +2,12 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::upgrade::Release;
 use tidewater_protocol::{Date, PrimaryEpoch};
 use tokio::sync::oneshot;
@@ -24,6 +25,7 @@ const STALL_LOOK_GAP: Duration = Duration::from_millis(200);
 pub struct Env {
     platform: Arc<dyn Platform>,
     pool: Pool,
+    have_calls_stalled: Arc<AtomicBool>,
     revocations: Arc<Revocations>,
     epoch: Arc<AtomicU16>,
     release: Arc<Release>,
@@ -35,6 +37,7 @@ impl Env {
         Env {
             platform,
             pool: Pool::Calls,
+            have_calls_stalled: Arc::default(),
             revocations: Arc::default(),
             epoch: Arc::default(),
             release: Release::own().into(),
@@ -60,6 +63,7 @@ impl Env {
         Ok(Env {
             platform: Arc::new(RealPlatform::new(file, revocations.clone(), pools)?),
             pool: Pool::Calls,
+            have_calls_stalled: Arc::default(),
             revocations,
             epoch: Arc::default(),
             release: Release::own().into(),
@@ -73,12 +77,13 @@ impl Env {
 
     /// The same machine, for tasks that are to run in `pool`.
     pub fn in_pool(&self, pool: Pool) -> Env {
+        let pool = if planted::is(Bug::ConsensusBehindCalls) { Pool::Calls } else { pool };
         Env { pool, ..self.clone() }
     }
 
-    /// Returns if the threads of [`Pool::Calls`] stand still, as in a deadlock, with a task that ends once they go on. A queue,
+    /// Returns if the threads of [`Pool::Calls`] stand still, as in a deadlock, with a future that ends once they go on. A queue,
     /// however long, is no stall. The caller must run in another pool.
-    pub async fn until_calls_stall(&self) -> Task {
+    pub async fn until_calls_stall(&self) -> impl Future<Output = ()> + use<> {
         let calls = self.in_pool(Pool::Calls);
         let (mut canary, mut busy_time, mut looks) = (calls.spawn_owned(async {}), None, 0);
         while looks < STALL_LOOKS {
@@ -90,7 +95,14 @@ impl Env {
             let has_worked = busy_time.replace(self.platform.busy_time()) != busy_time;
             looks = if has_run || has_worked { 0 } else { looks + 1 };
         }
-        canary
+        let have_stalled = self.have_calls_stalled.clone();
+        have_stalled.store(true, Ordering::Relaxed);
+        canary.map(move |()| have_stalled.store(false, Ordering::Relaxed))
+    }
+
+    /// Whether such a stall is under way.
+    pub(crate) fn have_calls_stalled(&self) -> bool {
+        self.have_calls_stalled.load(Ordering::Relaxed)
     }
 
     /// The build that this process runs.

@@ -180,6 +180,8 @@ impl Session<'_> {
     fn handle(&mut self, frame: Frame, arrived: Instant) {
         match frame.kind {
             FrameKind::Call => self.start(frame, arrived),
+            // A pong from the pool of consensus would keep other nodes waiting for calls that hang.
+            FrameKind::Ping if self.env.have_calls_stalled() => {}
             FrameKind::Ping => self.pong(frame),
             FrameKind::Notice => {
                 if let Err(failure) =

@@ -75,6 +75,7 @@ impl Listener for Listening {
             let Some((dialer, handshake)) = self.dials.recv().await else {
                 return std::future::pending().await;
             };
+            self.process.machine.shake_hands();
             let (to_dialer, from_server) = pipe(&self.process, &dialer);
             let (to_server, from_dialer) = pipe(&dialer, &self.process);
             let role = self.process.role.clone();

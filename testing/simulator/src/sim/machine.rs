@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_net::{Env, Frame};
+use tidewater_net::{Env, Frame, FrameKind};
 use tidewater_protocol::{Date, RegionId, Role};
 use tokio::time::Instant;
 
@@ -41,6 +41,9 @@ struct State {
     clock_error_ns: i64,
     disk_latency_ms: RangeInclusive<u64>,
     time_per_datagram_byte: Duration,
+    time_per_ping: Duration,
+    time_per_handshake: Duration,
+    handshakes: u64,
 }
 
 /// How a process ends.
@@ -66,6 +69,9 @@ impl Machine {
             clock_error_ns: 0,
             disk_latency_ms: Self::DISK_LATENCY_MS,
             time_per_datagram_byte: Duration::ZERO,
+            time_per_ping: Duration::ZERO,
+            time_per_handshake: Duration::ZERO,
+            handshakes: 0,
         });
         Machine(Arc::new(Shared { world, index, name: name.into(), region, state }))
     }
@@ -73,6 +79,31 @@ impl Machine {
     /// Gives it one core for its calls, which is busy for `time` for each byte that it sends in a datagram.
     pub fn set_time_per_datagram_byte(&self, time: Duration) {
         self.0.state.lock().time_per_datagram_byte = time;
+    }
+
+    /// Has that core also work this long for each ping and each handshake that comes to it.
+    pub fn set_time_per_greeting(&self, ping: Duration, handshake: Duration) {
+        let mut state = self.0.state.lock();
+        (state.time_per_ping, state.time_per_handshake) = (ping, handshake);
+    }
+
+    /// Puts that much work ahead of all calls, as the onset of a flood does.
+    pub fn queue_work(&self, time: Duration) {
+        self.process().inspect(|it| it.spend(time));
+    }
+
+    /// How many dials it has taken.
+    pub fn handshakes(&self) -> u64 {
+        self.0.state.lock().handshakes
+    }
+
+    pub(super) fn shake_hands(&self) {
+        let time = {
+            let mut state = self.0.state.lock();
+            state.handshakes += 1;
+            state.time_per_handshake
+        };
+        self.queue_work(time);
     }
 
     pub(super) fn time_per_datagram_byte(&self) -> Duration {
@@ -173,6 +204,9 @@ impl Machine {
     }
 
     pub(super) fn take_in(&self, mut frames: Vec<Frame>) -> Vec<Frame> {
+        let pings = frames.iter().filter(|frame| frame.kind == FrameKind::Ping).count() as u32;
+        let time = self.0.state.lock().time_per_ping * pings;
+        self.queue_work(time);
         if let Some(tamper) = &mut self.0.state.lock().tamper {
             frames.iter_mut().for_each(tamper);
         }

@@ -13,7 +13,6 @@ use futures::future::{BoxFuture, poll_fn};
 use parking_lot::Mutex;
 use tidewater_net::datagram::DatagramSocket;
 use tidewater_net::{Connection, Listener, Platform, Pool};
-use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{Date, Role, RpcError};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
@@ -141,7 +140,7 @@ impl Process {
     ) -> Poll<()> {
         {
             let State { frozen, held_calls, .. } = &mut *self.state.lock();
-            let is_among_calls = pool == Pool::Calls || planted::is(Bug::ConsensusBehindCalls);
+            let is_among_calls = pool == Pool::Calls;
             if let Some(held) = frozen.as_mut().or(held_calls.as_mut().filter(|_| is_among_calls)) {
                 held.push(context.waker().clone());
                 return Poll::Pending;

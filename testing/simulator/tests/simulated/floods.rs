@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tidewater_client::{Client, Error};
+use tidewater_protocol::planted::Bug;
 use tidewater_protocol::vitals::{RoleStats, Vitals};
 use tidewater_protocol::{GroupId, Method, RpcError};
 use tidewater_simulator::check::Violation;
@@ -92,6 +93,82 @@ fn writes_that_are_deferred_all_take_effect() {
             assert_eq!(clients[0].stat(format!("/{number}").as_str()).await.unwrap().size, 1);
         }
     });
+}
+
+/// A crowd reads and one client writes, while calls queue for 700 ms at each voter in turn, and pings and handshakes cost
+/// time too. It fails if a call does or a leader changes, and returns how many dials the voters have taken.
+async fn flood_with_no_fault(cluster: &Cluster) -> Result<u64, Violation> {
+    let (writer, voters) = (cluster.caller(EAST).await?, cluster.voters(GroupId::Coordinator));
+    writer.must("put /file 1").await?;
+    let mut crowd = Vec::new();
+    for _ in 0..60 {
+        let client = cluster.caller(EAST).await?.client.with_timeout(30_000 * MS);
+        client.connect_ahead().await.unwrap();
+        crowd.push(client);
+    }
+    for number in 0..30 {
+        writer.must(format!("mkdir /before-{number}")).await?;
+        sleep(200 * MS).await;
+    }
+    let terms = async || {
+        let survey = cluster.survey().await;
+        let term = |group| survey.replicas(group).map(|it| it.term).max();
+        Vec::from_iter(cluster.map().shards.groups().map(term))
+    };
+    let dials = || voters.iter().map(|it| it.machine.handshakes()).sum::<u64>();
+    let (terms_before, dials_before, is_over) = (terms().await, dials(), Cell::new(false));
+    voters.iter().for_each(|it| it.machine.set_time_per_greeting(MS / 10, MS));
+    let reads = join_all(crowd.iter().map(async |client| {
+        while !is_over.get() {
+            client.stat("/file").await.unwrap();
+            sleep(50 * MS).await;
+        }
+    }));
+    let writes = async {
+        for number in (0..).take_while(|_| !is_over.get()) {
+            writer.client.with_timeout(30_000 * MS).put(format!("/{number}"), "x").await.unwrap();
+            sleep(20 * MS).await;
+        }
+    };
+    let queues = async {
+        for voter in &voters {
+            voter.machine.queue_work(700 * MS);
+            sleep(1500 * MS).await;
+        }
+        is_over.set(true);
+    };
+    tokio::join!(reads, writes, queues);
+    let dialed = dials() - dials_before;
+    match terms().await == terms_before {
+        true => Ok(dialed),
+        false => Err(Violation("a leader has changed".into())),
+    }
+}
+
+/// The history does not have the crowd's calls, so the cluster is not verified against it.
+fn run_flood(seed: u64, bug: Option<Bug>) -> Result<u64, Violation> {
+    let mut dials = 0;
+    tidewater_protocol::planted::plant(bug);
+    let report = World::run(seed, Detail::from_environment(), async |world| {
+        dials = flood_with_no_fault(&Cluster::found(world, Shape::default()).await?).await?;
+        Ok(())
+    });
+    report.result.map(|_| dials)
+}
+
+#[test]
+fn a_queue_of_calls_changes_no_leader() {
+    for seed in 0..3 {
+        run_flood(seed, None).unwrap();
+        let caught = run_flood(seed, Some(Bug::ConsensusBehindCalls)).unwrap_err();
+        assert!(caught.0.contains("a leader has changed"), "{caught:?}");
+    }
+}
+
+#[test]
+#[should_panic = "bug 2306"]
+fn a_queue_of_calls_makes_nobody_dial() {
+    assert_eq!(run_flood(0, None).unwrap(), 0, "bug 2306");
 }
 
 /// How often each error came.
