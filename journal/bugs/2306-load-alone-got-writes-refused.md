@@ -25,3 +25,5 @@
 **With 40,000 clients it is still there.** Three times the capacity of four cores, for 10 s, left 44,933 writes unknown and got 1,879 refused. Another user's flood failed 1,771 calls of a light user. [The figures and the suspects](../troubles-at-full-size.md#floods).
 
 **Tests.** `a_client_that_is_starved_of_time_calls_no_write_refused`, `writes_are_served_while_a_flood_of_reads_times_out` and `a_flood_of_writes_is_told_to_retry_and_fails_no_write_of_another_user` in `simulated/floods.rs`; the tests in `metadata/src/gate.rs`.
+
+**Since 0.3.0.** A flood no longer changes a leader, and leaves a quarter as many writes unknown. One timeout for clients, in place of their early pings and dials, was built and made things worse. [silence.md](../silence.md) has both. The simulator's `a_queue_of_calls_makes_nobody_dial` is expected to fail.

@@ -54,6 +54,8 @@ with Cluster("--regions", 1, "--storage-nodes", 3) as c, contextlib.ExitStack() 
         f"{sum(it['ops_per_s'] for it in reports):.0f} moves a second, {reports[0]['requests_per_op']:.1f} requests each;",
         f"{lost} leaders lost; {unknown} unknown, {refused} refused, {told_to_retry} told to retry",
     )
-    given(not any(it["wrong_answers"] for it in reports) and c.attempt("check").returncode == 0, "the cluster is damaged")
+    given(
+        not any(it["wrong_answers"] for it in reports) and c.attempt("check").returncode == 0, "the cluster is damaged"
+    )
     promise(not unknown + refused, f"load alone left {unknown} moves unknown, and got {refused} refused")
     promise(lost < 1000, f"with no fault, the 258 groups lost their leaders {lost} times")
