@@ -95,12 +95,8 @@ impl Judge {
         is_catching_up: impl FnOnce() -> bool,
     ) {
         // Only readers load all nodes alike. In a bulk load the busiest leader is a little late from its own work.
-        let lateness_of = |peer: &Strain| match own.lateness_us >= Some(STALLING_US) {
-            true => peer.lateness_us,
-            false => peer.lookup_us.and(peer.lateness_us),
-        };
         let (lookups, lateness): (Vec<_>, Vec<_>) =
-            peers.iter().map(|it| (it.lookup_us, lateness_of(it))).unzip();
+            peers.iter().map(|it| (it.lookup_us, it.lookup_us.and(it.lateness_us))).unzip();
         // A slow start. Its caches are cold, and a full share of the readers would bury its disk.
         if self.periods < PERIODS_AS_NEWCOMER
             && own.lookup_us.is_none()
@@ -112,6 +108,13 @@ impl Judge {
 
         let is_late = stands_out(own.lateness_us, &lateness, LATENESS_MARGIN_US);
         let is_slow = is_late || stands_out(own.lookup_us, &lookups, LOOKUP_MARGIN_US);
+        let is_stalling = own.lateness_us >= Some(STALLING_US);
+        let successors = match is_stalling {
+            true => peers.iter().map(|it| it.lateness_us).collect(),
+            false => lateness,
+        };
+        let is_late =
+            is_late || is_stalling && stands_out(own.lateness_us, &successors, LATENESS_MARGIN_US);
         let in_a_row = |count: u32, goes_on| if goes_on { count.saturating_add(1) } else { 0 };
         self.late_periods = in_a_row(self.late_periods, is_late);
         self.slow_periods = in_a_row(self.slow_periods, is_slow);
@@ -130,7 +133,7 @@ impl Judge {
         {
             (self.shed_lots, self.good_periods) = (self.shed_lots - 1, 0);
         }
-        let have_time = lateness.iter().flatten().filter(|&&it| it <= MAX_SUCCESSOR_LATENESS_US);
+        let have_time = successors.iter().flatten().filter(|&&it| it <= MAX_SUCCESSOR_LATENESS_US);
         if (self.late_periods >= LATE_PERIODS_TO_YIELD
             || self.slow_periods >= SLOW_PERIODS_TO_YIELD)
             && is_most(have_time.count(), peers.len())
@@ -198,7 +201,7 @@ mod tests {
     #[test]
     fn a_node_that_keeps_stalling_gives_up_its_groups_unless_its_peers_do_too() {
         let [stalling, idle] = [39, 1].map(|ms| Strain { lookup_us: None, ..strain(0, ms) });
-        assert_eq!(after(&mut Judge::default(), 5, stalling, &[idle; 2]).1, Unfit);
+        assert_eq!(after(&mut Judge::default(), 5, stalling, &[idle; 2]), (0, Unfit));
         assert_eq!(after(&mut Judge::default(), 100, stalling, &[idle, stalling]), (0, Fit));
     }
 
