@@ -20,9 +20,9 @@ use crate::node::Node;
 use crate::routing::{MAX_SILENCE, unless_silent};
 
 /// A write is late once it has taken this much longer than the round trip. It is hedged if its leader then answers no
-/// other for two rounds.
+/// other for two rounds and a half.
 const LATE_AFTER: Duration = Duration::from_millis(20);
-const QUIET: Duration = Duration::from_millis(40);
+const QUIET: Duration = Duration::from_millis(50);
 
 /// A copy is two calls at the voters, so needless ones add at most 3% to those in the long run.
 const ANSWERS_PER_COPY: u64 = 64;
