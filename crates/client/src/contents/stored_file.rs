@@ -204,7 +204,7 @@ impl StoredFile {
         };
         sleep(deadline.saturating_duration_since(Instant::now()).saturating_sub(period)).await;
         loop {
-            if join_all(couriers.iter().map(|it| is_copying(it))).await.contains(&true) {
+            if join_all(couriers.iter().map(is_copying)).await.contains(&true) {
                 progress.note(Instant::now());
             }
             sleep(period).await;
