@@ -15,5 +15,4 @@ A write that borrows the room of history plans by what each version counts for. 
 
 **Cost.** The restore reads up to 4,096 rows of the name's history. If the file has had more changes than that since, or they were made in another directory, the replaced version keeps the rest of the discount. The sum is still right, and is too low only once the versions in between have been purged, by at most that rest, until the retention ends.
 
-**Test.** `3160-restore-across-a-rewrite-leaves-a-version-uncounted.py`, and `what_a_restore_replaces_counts_for_all_that_the_updates_since_have_stored`.
-The script used to purge by a write of 96 MiB, which fitted only by the miscount. It now writes what the versions in between count for.
+**Test.** `what_a_restore_replaces_counts_for_all_that_the_updates_since_have_stored`, at format level 2. A script showed it by a write that purged the versions in between, which [no write does any more](../sparing-history.md).

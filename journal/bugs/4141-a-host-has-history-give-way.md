@@ -4,7 +4,10 @@
 
 **Showed.** A host moves another user's file below a quota, takes it over, removes it, and fills the quota. The removed version gives way, and cannot be restored.
 
-**Why it is open.** A mount sends those very calls when a user moves a file in, removes it and writes another, and W4 promises that user the room. The server sees one credential and one uid in both cases, so it must treat both alike.
+**Fix.** From format level 3 no write purges anything, and history counts only while a region is short of room: see [sparing history](../sparing-history.md), which has the costs. Of the three things below it gives up the bound on the disk, and not the versions.
+The rest of this page is why 0.3.0 left the bug open.
+
+**Why it was open.** A mount sends those very calls when a user moves a file in, removes it and writes another, and W4 promises that user the room. The server sees one credential and one uid in both cases, so it must treat both alike.
 With this credential, then, no design has all three of these: a job rewrites a file for ever; its quota bounds the disk that it takes; every version lasts for the retention period.
 The first makes versions without limit, and the second has room for only some. A design can only choose which are erased.
 
@@ -62,8 +65,4 @@ It needs no mark on directories either, if the mark is on the files that are sav
 A mark on what is moved *in* avoids the last, but must follow directories too, whose labels spread in the background. One mark for a whole quota does not do: a job would move an empty file in after each rewrite, and all of its history would be spared.
 Either rule leaves each team's own directory exposed, which is where a cluster with quotas keeps its files.
 
-## Meanwhile
-
-A snapshot keeps its files until the retention period after its deletion. A cluster with no limit on bytes is not exposed.
-
-**Test.** `tests/regressions/quota/4141-*.py` is expected to fail.
+**Test.** `tests/regressions/quota/4141-*.py`, and `testing/simulator/tests/maintenance/spared_history.rs`.

@@ -21,8 +21,8 @@ const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// Limit what a directory may hold, and show who uses how much
 ///
-/// A quota counts the lengths of the files below its directory, their history, and what only snapshots keep.
-/// When a write needs the room, its user's own history there is purged early.
+/// A quota counts the lengths of the files below its directory, and of those that snapshots keep after their removal.
+/// History counts only while a region is over 85% full, and no write erases any.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater quota set /teams/vision --bytes 10TB\n  \
                         tidewater quota list -h")]

@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::quota::{
-    Amount, GetRoom, ListOwners, ListQuotas, OwnerPage, PurgeCursor, PurgeHistory, PurgeKind,
-    PurgeScope, Quota, QuotaChange, Room, UnsavedAmount,
+    Amount, Frees, GetRoom, ListOwners, ListQuotas, OwnerPage, PurgeCursor, PurgeHistory,
+    PurgeKind, PurgeScope, Quota, QuotaChange, Room, UnsavedAmount,
 };
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{DirId, FsError, GroupId, HashMap, Name, ShardId, Time};
@@ -61,15 +61,16 @@ impl KnownRooms {
 /// The writes in a directory that an answer holds for.
 #[derive(PartialEq, Eq, Hash)]
 enum Audience {
-    /// It counts no history as room.
+    /// It is about no one file.
     All,
-    /// Which history gives way depends on the user and the file.
+    /// What a write sets free depends on the user and the file.
     One { uid: u32, name: Option<Name>, is_beside_others: bool },
 }
 
 #[derive(Clone, Copy)]
 struct KnownRoom {
     left: Amount,
+    freed_bytes: Option<u64>,
     /// The sum of the other files that it leaves room for.
     others: Amount,
     expires: Instant,
@@ -134,17 +135,20 @@ impl<'a> Quotas<'a> {
 
     /// The quotas that `dir` is under, and about what they leave.
     pub async fn room(self, dir: DirId) -> Result<Room> {
-        let call = GetRoom::of(dir);
-        self.0.call_replica(self.0.shared.routing.shards.of(dir).into(), &call).await
+        self.ask(&GetRoom::of(dir)).await
     }
 
-    /// Says [`FsError::QuotaExceeded`] if `wanted` is known not to fit in `dir`. If the save `may_purge`, the history
-    /// that would give way to it counts as room. Asking purges nothing. In a cluster without quotas it asks nobody.
+    pub(crate) async fn ask(self, call: &GetRoom) -> Result<Room> {
+        self.0.call_replica(self.0.shared.routing.shards.of(call.dir).into(), call).await
+    }
+
+    /// Says [`FsError::QuotaExceeded`] if `wanted` is known not to fit in `dir`. In a cluster without quotas it asks nobody.
+    /// Before format level 3, the history that would give way to a save that `may_purge` counts as room.
     pub async fn require_room(self, dir: DirId, wanted: Amount, may_purge: bool) -> Result<()> {
         self.require_room_for(dir, None, wanted, may_purge).await
     }
 
-    /// The same for the file `name`. Without that, the last earlier version of any file in `dir` counts as room.
+    /// The same for the file `name`. If the save `may_purge`, it is taken to replace that file.
     pub async fn require_room_for(
         self,
         dir: DirId,
@@ -161,13 +165,25 @@ impl<'a> Quotas<'a> {
     /// their sum, `others`, may be in its way. Returns whether any limit is known to apply to `dir`.
     pub async fn require_room_beside(
         self,
-        (dir, name): (DirId, Name),
+        place: (DirId, Name),
         wanted: Amount,
         others: Amount,
         list: impl FnOnce() -> Vec<UnsavedAmount>,
     ) -> Result<bool> {
-        let (call, others) =
-            (self.question(dir, Some(name), wanted, true), others.competing_with(wanted));
+        self.require_room_in_place(place, (wanted, 0), others, list).await
+    }
+
+    /// The same, if so many of the `wanted` bytes take the place of the file's own.
+    pub async fn require_room_in_place(
+        self,
+        (dir, name): (DirId, Name),
+        (wanted, replaced_bytes): (Amount, u64),
+        others: Amount,
+        list: impl FnOnce() -> Vec<UnsavedAmount>,
+    ) -> Result<bool> {
+        let frees = Frees::AtMost(replaced_bytes);
+        let call = GetRoom { frees, ..self.question(dir, Some(name), wanted, true) };
+        let others = others.competing_with(wanted);
         let left = self.ask_for_room(call.clone(), Amount::default(), Vec::new).await?;
         if !wanted.plus(others).fits_in(left) {
             Box::pin(self.ask_for_room(call, others, list)).await?;
@@ -184,7 +200,8 @@ impl<'a> Quotas<'a> {
     ) -> GetRoom {
         let purges_for = may_purge.then(|| self.0.user().clone());
         let asked = self.0.now().max(self.0.seen());
-        GetRoom { wanted, purges_for, asked, name, ..GetRoom::of(dir) }
+        let frees = if may_purge { Frees::AtMost(wanted.bytes) } else { Frees::Nothing };
+        GetRoom { wanted, purges_for, asked, name, frees, ..GetRoom::of(dir) }
     }
 
     /// What is left beside `others`, if that is enough for the `call`. An earlier answer can say yes, but never no.
@@ -206,7 +223,7 @@ impl<'a> Quotas<'a> {
                 left => left.less(saved.less(it.saved)).less(others.less(it.others)),
             };
             let stands = Instant::now() < it.expires && it.writes.is_none_or(|then| then == writes);
-            (stands && wanted.fits_in(left)).then_some(left)
+            (stands && call.needs(it.freed_bytes).fits_in(left)).then_some(left)
         };
         let (uid, is_beside_others) = (self.0.user().uid, others != Amount::default());
         let common = (dir, Audience::All);
@@ -225,6 +242,7 @@ impl<'a> Quotas<'a> {
         shared.rooms.is_silent.store(answer.is_err(), Relaxed);
         // With no answer nothing is known, and the save decides.
         let left = answer.as_ref().map_or(Amount::UNLIMITED, |room| room.left);
+        let freed_bytes = answer.as_ref().ok().and_then(|room| room.freed_bytes);
         let is_tight = !wanted.is_ample(left);
         let was_slow = answer.is_err() || (is_tight && !self.0.is_in_primary());
         let expires = Instant::now() + if was_slow { FAR_ANSWER_LIFE } else { ROOM_ANSWER_LIFE };
@@ -234,12 +252,16 @@ impl<'a> Quotas<'a> {
         }
         let is_common = call.purges_for.is_none() || left == Amount::UNLIMITED;
         let writes = (is_tight && !was_slow).then_some(writes);
-        let known = KnownRoom { left, others, expires, saved, writes };
+        let known = KnownRoom { left, freed_bytes, others, expires, saved, writes };
         answers.insert(if is_common { common } else { own }, known);
-        if wanted.fits_in(left) { Ok(left) } else { Err(FsError::QuotaExceeded.into()) }
+        if call.needs(freed_bytes).fits_in(left) {
+            Ok(left)
+        } else {
+            Err(FsError::QuotaExceeded.into())
+        }
     }
 
-    /// Whether the user could save `wanted` under `name`, `beside` other files, if history gave way. Unlike
+    /// Whether the user could save `wanted` in place of `name`, `beside` other files. Unlike
     /// [`Quotas::require_room_beside`], it takes neither an old answer nor the lack of one for a yes.
     pub async fn would_fit(
         self,
@@ -252,8 +274,8 @@ impl<'a> Quotas<'a> {
     }
 
     pub(crate) async fn fits(self, call: GetRoom) -> Result<bool> {
-        let shard = self.0.shared.routing.shards.of(call.dir);
-        Ok(call.wanted.fits_in(self.0.call_replica(shard.into(), &call).await?.left))
+        let room = self.ask(&call).await?;
+        Ok(call.needs(room.freed_bytes).fits_in(room.left))
     }
 
     /// Purges for good the history of the files of `owner`, or of everybody, that had ended by that time. Returns how many

@@ -72,8 +72,12 @@ pub async fn report(node: Arc<Node>) {
     }
 }
 
+/// Whether a region has too little room to keep more history than it must.
+pub fn is_short(region: &RegionHealth) -> bool {
+    region.used_bytes > region.capacity_bytes / 100 * MAX_USED_PERCENT
+}
+
 async fn is_storage_short(node: &Node) -> bool {
-    let is_short = |it: &RegionHealth| it.used_bytes > it.capacity_bytes / 100 * MAX_USED_PERCENT;
     let map = node.map();
     let health = node.call_any(map.replicas(GroupId::Registry, node.region), &Health).await;
     health.is_ok_and(|regions| regions.iter().any(is_short))

@@ -48,7 +48,7 @@ mod tally;
 pub use coordinator::Coordinator;
 pub use inspection::Inspection;
 pub use registry::Registry;
-pub use rules::quotas::{charge, chargeable};
+pub use rules::quotas::{charge, chargeable, ended_file, ending_place, lasting_charge};
 pub use rules::validate;
 pub use shard::Shard;
 pub use tally::clear_tally;

@@ -85,7 +85,9 @@ pub enum FsError {
     TooManyEntries,
     #[error("operation not permitted: only root may snapshot what belongs to another user")]
     NotAllOwned,
-    #[error("quota exceeded")]
+    #[error(
+        "quota exceeded (while a region is over 85% full, history counts too, and `tidewater quota purge` frees it)"
+    )]
     QuotaExceeded,
     #[error("an entry named /.snapshots already exists, and would hide snapshots: rename it")]
     SnapshotsHidden,

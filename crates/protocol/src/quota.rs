@@ -5,7 +5,14 @@ use std::ops::{AddAssign, Neg};
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::{Added, Since};
+use crate::format::Level;
+use crate::write::Removed;
 use crate::{DirId, FileId, FsError, Name, ShardId, Time, User, call};
+
+/// From this level on no history is purged for a write, and it counts against quotas only while a region is short of room.
+/// Before it, history always counts, and gives way to its owner's writes.
+pub const HISTORY_IS_SPARED: Level = Level(3);
 
 /// The versions that a restore reads from. None of them gives way to its writes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,12 +109,18 @@ pub struct Usage {
     pub history_bytes: u64,
     /// How many of those versions were removed or are unfinished, and so are the first to give way to their owner's writes.
     pub expendable_versions: u64,
-    /// The bytes that only snapshots keep. They are not counted by user.
+    /// The bytes that snapshots keep of files that have been removed or replaced. They are counted by user only until
+    /// the retention period has passed.
     pub snapshot_bytes: u64,
 }
 
 impl Usage {
-    /// What it takes of a quota.
+    /// What it takes of a quota if history does not count.
+    pub fn lasting(self) -> Amount {
+        Usage { history_bytes: 0, ..self }.charged()
+    }
+
+    /// What it takes of a quota if history counts.
     pub fn charged(self) -> Amount {
         let kept = self.history_bytes.saturating_add(self.snapshot_bytes);
         Amount { bytes: self.bytes, files: self.files }
@@ -159,9 +172,23 @@ pub struct Charge {
     pub amounts: Vec<(DirId, Amount)>,
     /// A directory that it moves into all of them. Only a walk can tell how much is below that.
     pub subtree: Option<DirId>,
+    /// The contents that it removes or replaces, if a snapshot keeps them. They go on counting.
+    #[serde(default, with = "Added::<944>")]
+    pub keeps: Option<Since<3, FileId>>,
 }
 
 impl Charge {
+    /// Raised so that it [covers](Charge::covers) `other` too, which is of the same operation.
+    pub fn covering(mut self, other: Charge) -> Charge {
+        for (quota, amount) in other.amounts {
+            match self.amounts.iter_mut().find(|it| it.0 == quota) {
+                Some((_, own)) => *own = own.combine(amount, u64::max),
+                None => self.amounts.push((quota, amount)),
+            }
+        }
+        Charge { subtree: self.subtree.or(other.subtree), ..self }
+    }
+
     /// Whether room that was reserved for this is enough for `needed`.
     pub fn covers(&self, needed: &Charge) -> bool {
         let has = |&(quota, amount): &(DirId, Amount)| {
@@ -171,8 +198,8 @@ impl Charge {
     }
 }
 
-/// Asks a replica of its shard how much the quotas of `dir` leave. If that is less than is `wanted`, the history that
-/// would give way to a write of `purges_for` counts as room. Nothing is reserved or purged.
+/// Asks a replica of its shard how much the quotas of `dir` leave. Nothing is reserved or purged. Before
+/// [`HISTORY_IS_SPARED`], the history that would give way to a write of `purges_for` counts as room.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "described above")]
 pub struct GetRoom {
@@ -190,8 +217,23 @@ pub struct GetRoom {
     /// Whether those are saved one after another. Each may then leave all the room of its file's last earlier version to the rest.
     #[serde(default, with = "crate::codec::Added::<6802>")]
     pub is_in_turn: bool,
+    /// What the write would set free.
+    #[serde(default, with = "Added::<945>")]
+    pub frees: Frees,
 }
 call!(GetRoom => Room);
+
+/// How many of the bytes that a write wants take the place of others, if history does not count.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Frees {
+    /// None do.
+    #[default]
+    Nothing,
+    /// So many, as far as the named file has them and no snapshot keeps it.
+    AtMost(u64),
+    /// All, if a snapshot keeps this version, which the write restores.
+    Restoring(Removed),
+}
 
 impl GetRoom {
     /// How many of [`GetRoom::beside`] count. A guess: they take under 200 KiB.
@@ -200,7 +242,18 @@ impl GetRoom {
     /// Asks only which quotas `dir` is under, and about what they leave.
     pub fn of(dir: DirId) -> GetRoom {
         let (wanted, purges_for, name, beside) = Default::default();
-        GetRoom { dir, wanted, purges_for, asked: Time::ZERO, name, beside, is_in_turn: false }
+        let (asked, is_in_turn, frees) = Default::default();
+        GetRoom { dir, wanted, purges_for, asked, name, beside, is_in_turn, frees }
+    }
+
+    /// What must fit in [`Room::left`], given [`Room::freed_bytes`].
+    pub fn needs(&self, freed_bytes: Option<u64>) -> Amount {
+        let replaced = |freed: u64| match self.frees {
+            Frees::Nothing => 0,
+            Frees::AtMost(bytes) => freed.min(bytes),
+            Frees::Restoring(_) => freed,
+        };
+        self.wanted.less(Amount { bytes: freed_bytes.map_or(0, replaced), files: 0 })
     }
 }
 
@@ -212,6 +265,22 @@ pub struct UnsavedAmount {
     /// The redacted id of the version that they replace or add to. Nothing for new files.
     pub onto: Option<FileId>,
     pub amount: Amount,
+    /// How many of those bytes take the place of that version's.
+    #[serde(default, with = "Added::<948>")]
+    pub replaced_bytes: u64,
+}
+
+impl UnsavedAmount {
+    /// What it adds if history does not count.
+    pub fn lasting(&self) -> Amount {
+        self.amount.less(Amount { bytes: self.replaced_bytes, files: 0 })
+    }
+
+    /// Takes in another save onto the same version.
+    pub fn add(&mut self, other: UnsavedAmount) {
+        self.amount = self.amount.plus(other.amount);
+        self.replaced_bytes = self.replaced_bytes.saturating_add(other.replaced_bytes);
+    }
 }
 
 /// What the quotas of a directory leave.
@@ -221,6 +290,10 @@ pub struct Room {
     pub quotas: Vec<DirId>,
     /// The least that any of them leaves. It is exact only if something was wanted, for which it is not [ample](Amount::is_ample).
     pub left: Amount,
+    /// How many bytes would stop counting if the named file were replaced, or the named version restored. Nothing is said
+    /// while history counts, or if there is ample room anyway.
+    #[serde(default, with = "Added::<949>")]
+    pub freed_bytes: Option<u64>,
 }
 
 /// Asks a replica of the coordinator for the quotas whose directories `user` could find, with all that was done by `seen`.

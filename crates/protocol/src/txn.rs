@@ -166,6 +166,8 @@ pub enum Fact {
     Policy(DirId, Since<2, (Policy, bool)>),
     /// Of the records that are to be shared, some want the first regions and all want the second, which are not all that there are.
     SharedRegions(Since<2, (RegionSet, RegionSet)>),
+    /// The [restorable](Fact::Restorable) file counts against its directory's quotas, since a snapshot keeps it.
+    Kept(Since<3, ()>),
 }
 
 /// A shard's word that it holds an intent. A prepare gets none if its locks are taken, if the reply is full, or if a
@@ -267,4 +269,6 @@ pub enum Effect {
     PlacedRecord(FileId, Layout, Since<2, RegionSet>),
     /// Changes a directory's policy or its label, or notes that one of its files wants more regions.
     Policy(DirId, Since<2, PolicyEffect>),
+    /// A snapshot keeps the version of that name which the same step has ended, so it goes on counting against quotas.
+    CountAsKept(DirId, Name, Since<3, ()>),
 }

@@ -1,10 +1,9 @@
-"""Owed (Y12; python.md): a transaction whose saves surely fit in their quota one after another is saved. One that fits only
-if history gives way that may be kept is refused, and saves nothing.
+"""Owed (Y12; python.md): a transaction whose saves fit in their quota one after another is saved. One that does not is refused,
+and saves nothing.
 
-All these cases fit only just, or only in their order. The doubtful ones need the room of a version that is listed when they
-begin, or that an append may leave: see bug 3611.
+All these cases fit or fail only just, or only in their order.
 
-With CONTROL=1 the same saves are made without a transaction, and all succeed.
+With CONTROL=1 the same saves are made without a transaction, and the same fit.
 """
 
 import errno
@@ -24,8 +23,10 @@ CASES = {
     "append": (HISTORY, [("ab", "c", 450), ("wb", "a", 400)]),
     "own-append": (HISTORY, [("wb", "a", 100), ("ab", "c", 750)]),
     "thrice-and-another": ([], [("wb", "a", 600), ("wb", "a", 10), ("wb", "a", 10), ("wb", "b", 950)]),
+    "wrong-order": ([("wb", "a", 600)], [("wb", "c", 10), ("wb", "b", 950), ("wb", "a", 10)]),
+    "long-append": (HISTORY, [("wb", "a", 100), ("ab", "c", 801)]),
 }
-DOUBTFUL = [] if CONTROL else ["twice", "twice-and-another", "append"]
+TOO_LARGE = ["wrong-order", "long-append"]
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--shards", 4) as c:
     fs, broken = fsspec.filesystem("tidewater", cluster=str(c.dir / "cluster.toml")), []
@@ -44,7 +45,7 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--shards", 4) as c:
                 write(together)
         except OSError as error:
             said = error.errno
-        if said != (errno.EDQUOT if case in DOUBTFUL else None):
+        if said != (errno.EDQUOT if case in TOO_LARGE else None):
             broken.append(f"{case} ends with errno {said}")
         if said and fs.du(f"/{case}", total=False) != old:
             broken.append(f"{case} has saved a part")

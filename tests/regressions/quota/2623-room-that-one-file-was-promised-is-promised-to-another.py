@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Owed (W2, M11): open files that do not fit in a quota are refused by `write`, and those that fit are not.
 
-Instead, room that only one file's earlier version can make was promised to other files, which heard of that at their close.
+Instead, room that only the replacing of one file can make was promised to other files, which heard of that at their close.
 """
 
 import errno
@@ -12,7 +12,7 @@ from rig import Cluster, given, promise
 with Cluster("--regions", 2, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 4) as c:
     for top, names in {"one": ["model"], "sum": ["model"], "both": ["x/model", "y/model"]}.items():
         c.run("mkdir", "-p", f"/{top}/x", f"/{top}/y")
-        c.run("quota", "set", f"/{top}", "--bytes", 800_000 * len(names) + 200_000)
+        c.run("quota", "set", f"/{top}", "--bytes", 400_000 * len(names) + 200_000)
         for name in names * 2:
             c.run("put", "--replace", "-", f"/{top}/{name}", data=os.urandom(400_000))
     c.run("sync", region="west")

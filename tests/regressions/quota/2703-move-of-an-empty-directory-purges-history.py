@@ -1,4 +1,4 @@
-"""Owed (W6, H1): a purge goes only until the write fits, and otherwise a removed file can be restored for the retention period.
+"""Owed (W6, H1): nothing is purged for a write, and a removed file can be restored for the retention period.
 
 Instead, in a quota that has been set below what it holds, moving an empty directory in purges its user's removed files, though the
 move adds no bytes and fits as it is.
@@ -22,6 +22,7 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4) as c:
     time.sleep(7)
     c.run("mkdir", "/q/empty") if CONTROL else c.run("mv", "/empty", "/q/empty")
     time.sleep(2)
+    c.run("quota", "set", "/q", "--bytes", "none")
     failed = [it.stderr.decode().strip() for it in (c.attempt("restore", path) for path in paths) if it.returncode]
     promise(not failed, f"{len(failed)} of {len(paths)} removed files cannot be restored: {failed[:1]}")
     print("held")

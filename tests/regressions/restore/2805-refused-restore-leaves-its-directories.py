@@ -25,9 +25,10 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
             c.run("quota", "set", top, limit, enough)
             promise(c.attempt("restore", f"{top}/{path}").returncode == 0, f"it is refused though it fits in {top}")
 
-    # Bytes that count already need no room.
+    # The bytes of a removed file count no more, so they need room too.
     fill("/full"), c.run("quota", "set", "/full", "--bytes", 3), c.run("rm", "-r", "/full/d")
-    promise(c.attempt("restore", "/full/d/e/f").returncode == 0, "it is refused bytes that count already")
+    done, left = c.attempt("restore", "/full/d/e/f"), c.run("ls", "/full")
+    promise(done.returncode == 1 and not left, f"it exits with {done.returncode}, and has made {left} in /full")
 
     # This quota comes back with its directory, so it cannot be asked beforehand.
     fill("/own"), c.run("quota", "set", "/own/d", "--files", 1), c.run("rm", "-r", "/own/d")

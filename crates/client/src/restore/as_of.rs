@@ -68,8 +68,10 @@ impl Client {
             Some(_) => Onto::Replace,
             None => {
                 if self.place_of(&path).await.is_no(FsError::NotFound) {
-                    let from = self.at(old.time).place_of(&path).await.ok().map(|it| it.0);
-                    self.require_restorable(&old, from, &path).await?;
+                    let from = self.at(old.time).place_of(&path).await.ok();
+                    let from =
+                        from.map(|(dir, name)| Removed { dir, name, until: old.time.next() });
+                    self.require_restorable(&old, from.as_ref(), &path).await?;
                 }
                 self.remake_parents(&path, time).await.map(|()| Onto::Replace)?
             }

@@ -33,7 +33,7 @@ impl Client {
                 let present = present.as_ref().map(file_of).transpose()?;
                 let onto = present.map_or(Onto::Nothing, |_| Onto::Replace);
                 let displaces = present.is_some_and(|it| it.access.uid != owner);
-                self.require_restorable(&old, Some(from.dir), path).await?;
+                self.require_restorable(&old, Some(from), path).await?;
                 // Only its owner may take a file to another directory.
                 let own = stat.access.is_owned_by(self.user()).then(|| (from.clone(), *stat));
                 let steps = async {

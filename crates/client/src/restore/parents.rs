@@ -2,8 +2,9 @@
 
 use tidewater_protocol::format::Level;
 use tidewater_protocol::permissions::{may_stand_for, widens};
-use tidewater_protocol::quota::Amount;
 use tidewater_protocol::successors::Original;
+use tidewater_protocol::quota::{Amount, Frees, GetRoom, HISTORY_IS_SPARED};
+use tidewater_protocol::write::Removed;
 use tidewater_protocol::{Access, DirId, FsError, Time, Timed, XattrChange, Xattrs};
 
 use crate::error::IsNo;
@@ -13,12 +14,12 @@ use crate::{AsPath, Client, Error, Id, Quotas, Result, Stat, implied};
 
 impl Client {
     /// If directories above `path` have gone, fails unless the quotas have room for those and for an entry of so many `bytes`.
-    /// The bytes need none in the quotas of the directory that they are `counted_in` already.
+    /// Those of a version that it `restores` need none where that counts already.
     pub(super) async fn require_room_with_parents(
         &self,
         path: impl AsPath,
         mut bytes: u64,
-        counted_in: Option<DirId>,
+        restores: Option<&Removed>,
     ) -> Result<()> {
         let (path, quotas) = (Path::new(path)?, Quotas::of(self));
         let (mut dir, mut above) = (path.base, path.components(0..path.before(path.end())));
@@ -32,12 +33,14 @@ impl Client {
                 other => return other.map(drop),
             }
         };
-        if let Some(old) = counted_in {
-            let (then, now) = (quotas.room(old).await?.quotas, quotas.room(dir).await?.quotas);
+        if let Some(old) = restores.filter(|_| self.map().level < HISTORY_IS_SPARED) {
+            let (then, now) = (quotas.room(old.dir).await?.quotas, quotas.room(dir).await?.quotas);
             bytes = if now.iter().any(|it| then.contains(it)) { 0 } else { bytes };
         }
         let wanted = Amount { bytes, files: above.count() as u64 + 2 };
-        match quotas.would_fit(dir, first_missing, wanted, Vec::new()).await? {
+        let call = quotas.question(dir, Some(first_missing), wanted, true);
+        let frees = restores.cloned().map_or(Frees::Nothing, Frees::Restoring);
+        match quotas.fits(GetRoom { frees, ..call }).await? {
             true => Ok(()),
             false => Err(Error::FsError(FsError::QuotaExceeded, self.seen())),
         }

@@ -140,7 +140,7 @@ impl Client {
     pub(super) async fn require_restorable(
         &self,
         old: &Timed<Found>,
-        from: Option<DirId>,
+        from: Option<&Removed>,
         to: impl AsPath,
     ) -> Result<()> {
         let file = file_of(old)?;
@@ -179,7 +179,7 @@ impl Client {
     }
 
     /// The permissions with which `original` comes back, given the `old` ones that it had.
-    pub(super) async fn restored_access(&self, original: Original, old: Access) -> Result<Access> {
+    pub(crate) async fn restored_access(&self, original: Original, old: Access) -> Result<Access> {
         let shard = self.shared.routing.shards.of(original.dir());
         let is_dir = matches!(original, Original::Directory(_));
         let call = GetPresentAccess { original, seen: self.seen() };

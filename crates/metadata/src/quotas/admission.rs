@@ -9,12 +9,13 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
-use tidewater_namespace::{Shard, charge, chargeable};
+use tidewater_namespace::{Shard, charge, chargeable, ending_place};
 use tidewater_net::Router;
-use tidewater_protocol::quota::{Amount, Charge};
+use tidewater_protocol::policy::RegionSet;
+use tidewater_protocol::quota::{Amount, Charge, HISTORY_IS_SPARED};
 use tidewater_protocol::txn::{Fact, Lock};
 use tidewater_protocol::write::{Advice, Mutation, Onto, Op, Outcome, RequestId};
-use tidewater_protocol::{DirId, Entry, FsError, Name, RpcError, Time, call};
+use tidewater_protocol::{DirId, Entry, FileId, FsError, Name, RpcError, Time, call};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -24,6 +25,7 @@ use super::ledger::{
 };
 use super::loans::SettleWrite;
 use super::readers::Silences;
+use super::reckoning::{self, Bid};
 use super::{LEDGER, ask, subtrees};
 use crate::node::Node;
 use crate::reads::TIMEOUT;
@@ -45,6 +47,8 @@ call!(GetFacts => Vec<Fact>);
 #[derive(Default)]
 pub struct QuotaNews {
     posted: RwLock<BTreeMap<DirId, Amount>>,
+    /// See [`shortage`](super::shortage).
+    pub(super) short_regions: RwLock<RegionSet>,
     /// Whether it has ever met one. Until then it works out no charge, and the rules tell it if that was wrong.
     has_met_any: AtomicBool,
     /// Notified when a shard that this node leads may have a label to spread.
@@ -59,6 +63,10 @@ pub struct QuotaNews {
 impl QuotaNews {
     pub fn has_quotas(&self) -> bool {
         !self.posted.read().is_empty()
+    }
+
+    pub(super) fn is_storage_short(&self) -> bool {
+        self.short_regions.read().count() > 0
     }
 
     /// The room that the ledger has last posted for `quota`.
@@ -137,34 +145,65 @@ async fn reserve(
         }
         sleep(LOOK_PERIOD).await;
     }
-    let mut found = Vec::new();
-    for (dir, lock) in chargeable(&request.op) {
-        found.extend(facts_from_anywhere(node, GetFacts(dir, lock)).await?);
+    let is_spared = node.map().level >= HISTORY_IS_SPARED;
+    let (mut locks, mut found) = (chargeable(&request.op), Vec::new());
+    if let Some(at) = ending_place(&request.op).filter(|_| is_spared && locks.is_empty()) {
+        locks.push((at.dir.id, Lock::Name(at.dir.id, at.name.clone())));
     }
-    let restores = found.iter().find_map(|fact| match fact {
+    for (dir, lock) in locks {
+        found.extend(facts_of(node, dir, lock).await?);
+    }
+    let bids = match is_spared {
+        true => reckoning::bids(node, request, &found).await?,
+        false => {
+            // A restore that needs no room may still take back a version whose room has been lent.
+            let is_under_quota = found.iter().any(|it| matches!(it, Fact::Quotas(..)));
+            let nothing = (restored(&found).is_some() && is_under_quota).then(Charge::default);
+            let charge = charge(&request.op, request.restoring.as_deref(), &found).or(nothing);
+            Vec::from_iter(charge.map(|charge| Bid { charge, ignores_history: false }))
+        }
+    };
+    let mut admission = Admission::NeedsNothing;
+    for bid in bids {
+        admission = place_bid(node, request, advice, &found, (bid, is_spared)).await?;
+        if !matches!(admission, Admission::Refused(FsError::QuotaExceeded)) {
+            break;
+        }
+    }
+    Ok(admission)
+}
+
+fn restored(facts: &[Fact]) -> Option<FileId> {
+    facts.iter().find_map(|fact| match fact {
         Fact::Restorable(file) => Some(file.id),
         _ => None,
-    });
-    // A restore that needs no room may still take back a version whose room has been lent.
-    let is_under_quota = found.iter().any(|it| matches!(it, Fact::Quotas(..)));
-    let nothing = (restores.is_some() && is_under_quota).then(Charge::default);
-    let restoring = request.restoring.as_deref();
-    let (Some(mut charge), Some(to)) =
-        (charge(&request.op, restoring, &found).or(nothing), request.op.places().last())
-    else {
-        return Ok(Admission::NeedsNothing);
-    };
+    })
+}
+
+/// Asks the ledger. Unless history `is_spared`, that may lend the write the room of its user's.
+async fn place_bid(
+    node: &Node,
+    request: &mut Mutation,
+    advice: &Advice,
+    found: &[Fact],
+    (Bid { mut charge, ignores_history }, is_spared): (Bid, bool),
+) -> Result<Admission, RpcError> {
+    let Some(to) = request.op.places().last() else { return Ok(Admission::NeedsNothing) };
     if let Some(top) = charge.subtree {
         let Some(below) = subtrees::measure(node, top).await? else {
             return Ok(Admission::Refused(FsError::CrossesQuota));
         };
         charge.amounts.iter_mut().for_each(|(_, amount)| *amount = amount.plus(below));
+    } else if is_spared && charge.amounts.iter().all(|it| it.1 == Amount::default()) {
+        request.grant = Some(Box::new(charge));
+        return Ok(Admission::NeedsNothing);
     }
+    let restores = restored(found).filter(|_| !is_spared);
     request.not_after = request.not_after.min(node.now() + GRANT_LIFE);
     let (id, shard) = (node.env.random(), node.shards.of(to.dir.id));
     let is_subtree = charge.subtree.is_some();
     let purges_for = match &request.op {
-        _ if advice.spares_history => None,
+        _ if advice.spares_history || is_spared => None,
         Op::Save { onto: Onto::Unfinished, .. } => None,
         Op::Restore { .. } if charge.amounts.iter().all(|it| it.1.bytes == 0) => None,
         _ => Some(request.user.uid),
@@ -174,12 +213,13 @@ async fn reserve(
         purges_for,
         asked: request.id.first_sent.max(advice.seen).min(node.now()),
         reservation: Some((id, Reservation { shard, until: request.not_after, is_subtree })),
-        onto: listed_at(&found, to.dir.id, &to.name),
+        onto: listed_at(found, to.dir.id, &to.name),
         copies: restores.map(|it| it.redacted()),
         sources: advice.sources.clone(),
         restores,
         recounts: found.iter().any(|it| matches!(it, Fact::SharedBytes(_))).then_some(to.dir.id),
         bytes_onto: BTreeMap::new(),
+        ignores_history,
     };
     node.quotas.under_way.begin(&call, node.now());
     let answer = call_ledger(node, &call).await;
@@ -188,7 +228,7 @@ async fn reserve(
         end_reservation(node, id, &call, None);
         return answer.map(|_| Admission::Refused(FsError::QuotaExceeded));
     };
-    let is_lent = charge.amounts.iter().any(|it| it.1.bytes > room.bytes);
+    let is_lent = !is_spared && charge.amounts.iter().any(|it| it.1.bytes > room.bytes);
     request.grant = Some(Box::new(charge));
     // A write that has borrowed nothing owes nothing, however far its quota is exceeded.
     let call = ReserveRoom { purges_for: purges_for.filter(|_| is_lent), ..call };
@@ -259,8 +299,8 @@ impl Admission {
     }
 }
 
-async fn facts_from_anywhere(node: &Node, call: GetFacts) -> Result<Vec<Fact>, RpcError> {
-    let shard = node.shards.of(call.0);
+pub(super) async fn facts_of(node: &Node, dir: DirId, lock: Lock) -> Result<Vec<Fact>, RpcError> {
+    let (shard, call) = (node.shards.of(dir), GetFacts(dir, lock));
     match node.holds(shard) {
         true => facts(node, &call).await,
         false => ask(node, shard.into(), &call).await,

@@ -10,36 +10,44 @@ use tidewater_protocol::quota::{Amount, GetRoom, Room, UnsavedAmount};
 use tidewater_protocol::{DirId, FileId, Role, RpcError};
 
 use super::admission::{call_ledger, read_when_made, target_at};
-use super::ask;
 use super::ledger::{ReserveRoom, Target};
+use super::{ask, replacing};
 use crate::node::{Node, authorize, permit};
 
 /// How many directories' quotas are read at once. A guess.
 const PARALLEL_READS: usize = 32;
 
 pub async fn room(node: Arc<Node>, context: Context, call: GetRoom) -> Result<Room, RpcError> {
-    let GetRoom { dir, wanted, purges_for, asked, name, mut beside, is_in_turn } = call;
+    let (question, ignores_history) =
+        (GetRoom { beside: Vec::new(), ..call.clone() }, replacing::ignores_history(&node, &call));
+    let GetRoom { dir, wanted, purges_for, asked, name, mut beside, is_in_turn, .. } = call;
     if let Some(user) = &purges_for {
         authorize(&context, user).and(permit(!matches!(*context.role, Role::ReadOnly(_))))?;
     }
     let quotas = read_when_made(&node, dir, |_, state, _| usage::account(state, dir)).await?.quotas;
     beside.truncate(GetRoom::MAX_BESIDE);
+    beside.iter_mut().filter(|_| ignores_history).for_each(|it| it.amount = it.lasting());
     let others = sums_under(&node, &quotas, &beside).await?;
     let others: Vec<_> = others.into_iter().map(|it| it.competing_with(wanted)).collect();
     let posted = quotas.iter().zip(&others).map(|(&it, &sum)| node.quotas.posted(it).less(sum));
     let left = posted.fold(Amount::UNLIMITED, Amount::least);
-    if wanted == Amount::default() || wanted.is_ample(left) {
-        return Ok(Room { quotas, left });
+    if wanted != Amount::default() && wanted.is_ample(left) {
+        return Ok(Room { quotas, left, freed_bytes: None });
+    }
+    let freed_bytes = replacing::freed_bytes(&node, &question, &quotas).await?;
+    let wanted = question.needs(freed_bytes);
+    if wanted == Amount::default() {
+        return Ok(Room { quotas, left, freed_bytes });
     } else if !node.is_primary() && node.require_primary().is_err() {
         // Nothing can be saved now, for another reason.
-        return Ok(Room { quotas, left: Amount::UNLIMITED });
+        return Ok(Room { quotas, left: Amount::UNLIMITED, freed_bytes });
     }
     let onto = match name {
         Some(name) => target_at(&node, dir, &name).await?,
         None => Target::AnyIn(dir),
     };
     if let (Target::File(id), false) = (onto, beside.is_empty()) {
-        beside.push(UnsavedAmount { dir, onto: Some(id), amount: wanted });
+        beside.push(UnsavedAmount { dir, onto: Some(id), amount: wanted, replaced_bytes: 0 });
     }
     let mut bytes_onto = bytes_by_file(&beside);
     if is_in_turn {
@@ -51,12 +59,14 @@ pub async fn room(node: Arc<Node>, context: Context, call: GetRoom) -> Result<Ro
         asked: asked.min(node.now()),
         onto,
         bytes_onto,
+        ignores_history,
         ..ReserveRoom::default()
     };
     let (fits, least) = call_ledger(&node, &call).await?;
     // The outermost quota has the most of the others, but need not be the one with the least room.
     let spare = least.less(others.first().copied().unwrap_or_default());
-    Ok(Room { quotas, left: if fits { wanted.plus(spare.less(wanted)) } else { spare } })
+    let left = if fits { wanted.plus(spare.less(wanted)) } else { spare };
+    Ok(Room { quotas, left, freed_bytes })
 }
 
 /// How much of what is `unsaved` is under each of the `quotas` now.

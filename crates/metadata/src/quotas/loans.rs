@@ -450,7 +450,8 @@ impl Book {
             // Its node may have died.
             None => !debt.was_exceeded && !self.has_reservation(id),
         };
-        let total = self.sum(debt.quota).map(|it| &it.total).filter(|_| may_have_succeeded);
+        let is_owed = may_have_succeeded && !self.spares_history;
+        let total = self.sum(debt.quota).map(|it| &it.total).filter(|_| is_owed);
         let Some((total, limits)) = total.and_then(|it| Some((it, it.limits?))) else { return 0 };
         total.usage.charged().bytes.saturating_sub(limits.bytes.max(debt.limit_bytes))
     }

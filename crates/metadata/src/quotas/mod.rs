@@ -1,8 +1,8 @@
 //! Quotas. `namespace::shard::usage` says how each shard counts, and `namespace::rules::quotas` what a write is charged.
 //!
 //! One node keeps the `ledger`: the `sums` of all shards, and the room that is reserved for writes under way. A write's
-//! `admission` asks it. For a write that does not fit, the ledger does the `planning` of what history may give way, and
-//! its `loans` have that purged once the write has taken effect. `vetting` says what may be purged, and asks about
+//! `admission` asks it for what the `reckoning` says. Only in a cluster that has yet to be finalized at format level 3 does
+//! history give way to a write, by `planning`, `loans` and `orphans`. `vetting` says what may be purged, and asks about
 //! `readers`. Each shard's leader does the `labelling` of directories and the `purging`, and is the `collector` of what
 //! purges leave. `subtrees` walks directories, `arrivals` waits for those that are moved in, and `listing` answers users.
 //! See journal/quotas.md.
@@ -22,6 +22,9 @@ mod ownership;
 mod planning;
 mod purging;
 mod readers;
+mod reckoning;
+mod replacing;
+mod shortage;
 mod subtrees;
 mod sums;
 mod vetting;
@@ -57,8 +60,9 @@ pub fn start(node: &Arc<Node>, router: &mut Router) -> Vec<Task> {
     ] {
         routes(node, router);
     }
+    let shortage = node.env.spawn_owned(shortage::watch(node.clone()));
     if !node.is_primary() {
-        return Vec::new();
+        return vec![shortage];
     }
     arrivals::routes(node, router);
     handover::routes(node, router);
@@ -66,6 +70,7 @@ pub fn start(node: &Arc<Node>, router: &mut Router) -> Vec<Task> {
     vetting::routes(node, router);
     let ledger = ledger::Ledger::new(node, router);
     vec![
+        shortage,
         node.env.spawn_owned(ledger.run()),
         node.env.spawn_owned(labelling::run(node.clone())),
         node.env.spawn_owned(collector::run(node.clone())),

@@ -11,6 +11,7 @@ use tidewater_net::Router;
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::{DirId, GroupId, Name, RpcError, ShardId, call};
 
+use super::reckoning::counts_history;
 use super::{ask, catch_up};
 use crate::machine::TheCoordinator;
 use crate::node::Node;
@@ -80,7 +81,8 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         for dir in dirs {
             let account = node.read_or_fetch(shard, |_, state, _| usage::account(state, dir));
             let usage::Account { usage, is_unspread, .. } = account.await?;
-            sum.add(Survey { amount: usage.charged(), is_spreading: is_unspread });
+            let amount = if counts_history(&node) { usage.charged() } else { usage.lasting() };
+            sum.add(Survey { amount, is_spreading: is_unspread });
             parents.extend((usage.directories > 0).then_some(dir));
         }
         Ok(Some((sum, parents)))

@@ -117,11 +117,20 @@ pub async fn being_read(node: &Node, batch: &[Candidate]) -> BTreeSet<FileId> {
 
 /// The records and tails of `batch` that snapshots hold.
 async fn held_by_snapshots(node: &Node, batch: &[Candidate]) -> Result<BTreeSet<FileId>, RpcError> {
-    let mut held: BTreeSet<_> = batch.iter().flat_map(|it| it.records.iter().copied()).collect();
+    held_among(node, batch.iter().flat_map(|it| it.records.iter().copied()).collect(), node.now())
+        .await
+}
+
+/// Those of some records and tails that snapshots hold, with all that was done by the time `seen`.
+pub async fn held_among(
+    node: &Node,
+    mut held: BTreeSet<FileId>,
+    seen: Time,
+) -> Result<BTreeSet<FileId>, RpcError> {
     let mut by_home = BTreeMap::<_, Vec<_>>::new();
     held.iter().for_each(|&id| by_home.entry(id.home()).or_default().push(id));
     let find = async |(shard, ids)| {
-        let call = FindUnheld { shard, seen: node.now(), ids };
+        let call = FindUnheld { shard, seen, ids };
         ask(node, shard.into(), &call).await
     };
     for id in try_join_all(by_home.into_iter().map(find)).await?.iter().flatten() {

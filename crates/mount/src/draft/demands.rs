@@ -55,13 +55,12 @@ impl Demand {
 
     /// The parts of that.
     pub fn others(&self) -> Vec<UnsavedAmount> {
-        let (all, mut sums) = (self.all.lock(), HashMap::<_, Amount>::new());
+        let (all, mut sums) = (self.all.lock(), HashMap::<_, UnsavedAmount>::new());
         let charges = all.in_quotas.get(&self.uid).into_iter().flat_map(|it| &it.of_draft);
         for (_, it) in charges.filter(|(draft, _)| **draft != self.draft) {
-            let sum = sums.entry((it.dir, it.onto)).or_default();
-            *sum = sum.plus(it.amount);
+            sums.entry((it.dir, it.onto)).and_modify(|sum| sum.add(*it)).or_insert(*it);
         }
-        sums.into_iter().map(|((dir, onto), amount)| UnsavedAmount { dir, onto, amount }).collect()
+        sums.into_values().collect()
     }
 
     pub fn set(&mut self, region_bytes: u64, charge: Option<UnsavedAmount>) {

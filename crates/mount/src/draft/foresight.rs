@@ -76,9 +76,10 @@ impl Draft {
         let (is_stream, earlier) =
             (self.writers.lock().rules.has_streamed(), work.fate.refused_write());
         let (room_bytes, charge) = self.needs(work, offset, len);
+        let in_quotas = (charge, self.replaced_bytes(work, offset, len));
         let forecast = &self.draft_table.forecast;
         let mut outcome = match is_stream || forecast.require_primary(place.dir).await.is_ok() {
-            true => self.require_room(&mut work.demand, room_bytes, charge).await,
+            true => self.require_room(&mut work.demand, room_bytes, in_quotas).await,
             // A file that has waited in vain does not wait again.
             false if may_wait && earlier.is_none_or(|it| it.error != Error(libc::EROFS)) => {
                 return Err(CUT_OFF);
@@ -89,7 +90,7 @@ impl Draft {
             && work.unsettled.is_none()
             && self.follows_away(error).await == Ok(true)
         {
-            outcome = self.require_room(&mut work.demand, room_bytes, charge).await;
+            outcome = self.require_room(&mut work.demand, room_bytes, in_quotas).await;
         }
         self.note_forecast(work, outcome, room_bytes, charge)
     }
@@ -128,9 +129,10 @@ impl Draft {
             return Ok(());
         }
         let (room_bytes, charge) = self.needs(work, size, 0);
+        let in_quotas = (charge, self.replaced_bytes(work, size, 0));
         let outcome = match size - self.size() > MAX_ALL_HOLE_BYTES {
             true => Err(FsError::TooLarge.into()),
-            false => self.require_room(&mut work.demand, room_bytes, charge).await,
+            false => self.require_room(&mut work.demand, room_bytes, in_quotas).await,
         };
         let is_growth = work.fate.refused_write().is_none_or(|it| it.is_growth);
         let refused =
@@ -155,7 +157,8 @@ impl Draft {
     /// The same before it becomes a copy of `size` shared bytes. Those take no room, but count against quotas.
     pub(super) async fn foresee_copy(&self, work: &mut Work, size: u64) -> Result<()> {
         let charge = Amount { bytes: size, files: (!self.is_listed()).into() };
-        let outcome = self.require_room(&mut work.demand, 0, charge).await;
+        let replaced_bytes = size.min(self.outline.lock().saved_len);
+        let outcome = self.require_room(&mut work.demand, 0, (charge, replaced_bytes)).await;
         self.note_forecast(work, outcome, 0, charge)
     }
 
@@ -178,7 +181,7 @@ impl Draft {
         &self,
         demand: &mut Demand,
         room_bytes: u64,
-        charge: Amount,
+        in_quotas @ (amount, replaced_bytes): (Amount, u64),
     ) -> Result<()> {
         let mut unsaved = None;
         if Quotas::of(&self.draft_table.client).are_in_use()
@@ -189,9 +192,10 @@ impl Draft {
                 (outline.client.clone(), outline.seen.map(|it| it.id))
             };
             let (quotas, others) = (Quotas::of(&client), demand.others_charge());
-            let is_limited =
-                quotas.require_room_beside((dir, name), charge, others, || demand.others()).await?;
-            unsaved = is_limited.then_some(UnsavedAmount { dir, onto, amount: charge });
+            let is_limited = quotas
+                .require_room_in_place((dir, name), in_quotas, others, || demand.others())
+                .await?;
+            unsaved = is_limited.then_some(UnsavedAmount { dir, onto, amount, replaced_bytes });
         }
         let others = if room_bytes > 0 { demand.others_region_bytes() } else { 0 };
         self.draft_table.forecast.require_room(room_bytes.saturating_add(others)).await?;
@@ -211,6 +215,13 @@ impl Draft {
             _ => size,
         };
         Amount { bytes, files: (!outline.is_listed()).into() }
+    }
+
+    /// How many bytes of that charge take the place of saved ones, which then become history.
+    fn replaced_bytes(&self, work: &Work, offset: u64, len: u64) -> u64 {
+        let (charge, outline) = (self.charge(work, offset, len), self.outline.lock());
+        let size = outline.stat.size.max(offset.saturating_add(len));
+        charge.bytes.saturating_sub(size.saturating_sub(outline.saved_len))
     }
 
     /// How much the next save has yet to send, once that write is made.

@@ -30,6 +30,7 @@ pub fn is_locked(
         | Effect::MoveOut(dir, name)
         | Effect::MoveFile(dir, name, ..)
         | Effect::KeepUnfinished(dir, name, _)
+        | Effect::CountAsKept(dir, name, _)
         | Effect::Lease(Leased::Name(dir, name), _) => holds(Lock::Name(*dir, name.clone())),
         Effect::Lease(Leased::File(inode) | Leased::Share(inode, _), _) => {
             holds(Lock::Lease(*inode))

@@ -368,6 +368,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::Interrupt(..)
             | Effect::KeepReceipt(..)
             | Effect::PassDiscount(..)
+            | Effect::CountAsKept(..)
             | Effect::HandOn(..)
             | Effect::HandOnDir(..)
             | Effect::EraseAbandoned(..)

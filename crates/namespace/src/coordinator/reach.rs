@@ -111,6 +111,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::MoveOut(dir, _)
         | Effect::MoveFile(dir, ..)
         | Effect::KeepUnfinished(dir, ..)
+        | Effect::CountAsKept(dir, ..)
         | Effect::MakeDir(dir, ..)
         | Effect::SetParent(dir, _)
         | Effect::Label(dir, _)

@@ -74,7 +74,7 @@ impl OpContext<'_> {
         effects.extend(self.take_over(&effects));
         self.place(&mut effects);
         if !effects.is_empty() {
-            self.require_grant()?;
+            effects.extend(self.require_grant()?);
             effects.extend(self.receipt());
         }
         let made = match self.op {

@@ -3,8 +3,9 @@
 //! No shard knows how full a quota is. So the leader works the charge out beforehand, reserves that much, and logs its
 //! *grant* with the request. The rules work it out again from the facts of the decision, and refuse what is not covered.
 
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
-use tidewater_protocol::quota::{Amount, Charge, QuotaChange};
+use tidewater_protocol::quota::{Amount, Charge, HISTORY_IS_SPARED, QuotaChange};
 use tidewater_protocol::successors::Restoring;
 use tidewater_protocol::txn::{Effect, Fact, Lock};
 use tidewater_protocol::write::{NewContents, NewFile, Onto, Op};
@@ -24,8 +25,48 @@ pub fn chargeable(op: &Op) -> Vec<(DirId, Lock)> {
     names.chain(removed).collect()
 }
 
-/// What `op` adds if it succeeds, unless that is nothing. A file that it replaces goes on counting, as history.
+/// The name whose file `op` would remove or replace.
+pub fn ending_place(op: &Op) -> Option<&Place> {
+    match op {
+        Op::Save { file: NewFile { moves: Some(moves), .. }, .. } => {
+            moves.replace.then_some(&moves.to)
+        }
+        Op::Save { onto: Onto::Nothing | Onto::Unfinished, .. } => None,
+        Op::Save { at, onto, .. } => (!onto.appends()).then_some(at),
+        Op::Remove { at } => Some(at),
+        Op::Move { to, replace, .. } | Op::Restore { to, replace, .. } => replace.then_some(to),
+        _ => None,
+    }
+}
+
+/// That name and its file, if there is one, and it is below a quota.
+pub fn ended_file<'a>(op: &'a Op, facts: &'a [Fact]) -> Option<(&'a Place, &'a File)> {
+    let at = ending_place(op)?;
+    quotas_of(facts, at.dir.id).filter(|it| !it.is_empty())?;
+    if let Entry::File(file) = entry_among(facts, at)? { Some((at, file)) } else { None }
+}
+
+/// What `op` adds if it succeeds and history counts, unless that is nothing. A file that it replaces goes on counting.
 pub fn charge(op: &Op, restoring: Option<&Restoring>, facts: &[Fact]) -> Option<Charge> {
+    gains(op, Counting::WithHistory(restoring), facts)
+}
+
+/// The same if history does not count. A file that it replaces stops counting, unless it `is_kept` by a snapshot.
+pub fn lasting_charge(op: &Op, is_kept: bool, facts: &[Fact]) -> Option<Charge> {
+    let mut charge = gains(op, Counting::WithoutHistory, facts)?;
+    let bytes = ended_file(op, facts).filter(|_| !is_kept).map_or(0, |(_, file)| file.size());
+    charge.amounts.iter_mut().for_each(|it| it.1 = it.1.less(Amount { bytes, files: 0 }));
+    Some(charge)
+}
+
+#[derive(Clone, Copy)]
+enum Counting<'a> {
+    WithHistory(Option<&'a Restoring>),
+    WithoutHistory,
+}
+
+fn gains(op: &Op, counting: Counting, facts: &[Fact]) -> Option<Charge> {
+    let with_history = matches!(counting, Counting::WithHistory(_));
     let to = op.places().last()?;
     let quotas = quotas_of(facts, to.dir.id)?;
     let files = entry_among(facts, to).is_none().into();
@@ -48,11 +89,11 @@ pub fn charge(op: &Op, restoring: Option<&Restoring>, facts: &[Fact]) -> Option<
             )
         }
         Op::Save { file, onto: Onto::Unfinished, .. } => {
-            (Amount { bytes: length(file), files: 0 }, None)
+            (Amount { bytes: if with_history { length(file) } else { 0 }, files: 0 }, None)
         }
         Op::Save { file, onto, .. } => {
             let shared = match entry_among(facts, to) {
-                Some(Entry::File(old)) => shared_bytes(old, file, *onto),
+                Some(Entry::File(old)) if with_history => shared_bytes(old, file, *onto),
                 _ => 0,
             };
             (Amount { bytes: length(file) - shared, files }, None)
@@ -69,16 +110,21 @@ pub fn charge(op: &Op, restoring: Option<&Restoring>, facts: &[Fact]) -> Option<
             (Amount { bytes, files }, Some((from.dir.id, nothing)))
         }
         Op::Restore { from, .. } => {
-            let (mut bytes, mut shared) = (0, 0);
+            let (mut bytes, mut shared, mut is_kept) = (0, 0, false);
             for fact in facts {
                 match fact {
                     Fact::Restorable(file) => bytes = file.size(),
                     Fact::SharedBytes(bytes) => shared = *bytes,
+                    Fact::Kept(_) => is_kept = true,
                     _ => {}
                 }
             }
-            shared -= kept_share(op, restoring, facts);
-            (Amount { bytes, files }, Some((from.dir, Amount { bytes: shared, files })))
+            let uncounted = match counting {
+                _ if is_kept => 0,
+                Counting::WithHistory(restoring) => shared - kept_share(op, restoring, facts),
+                Counting::WithoutHistory => bytes,
+            };
+            (Amount { bytes, files }, Some((from.dir, Amount { bytes: uncounted, files })))
         }
         _ => return None,
     };
@@ -90,7 +136,7 @@ pub fn charge(op: &Op, restoring: Option<&Restoring>, facts: &[Fact]) -> Option<
         _ => (gain != nothing || subtree.is_some()).then_some((quota, gain)),
     };
     let amounts: Vec<_> = quotas.iter().copied().filter_map(of).collect();
-    (!amounts.is_empty()).then_some(Charge { amounts, subtree })
+    (!amounts.is_empty()).then_some(Charge { amounts, subtree, keeps: None })
 }
 
 fn length(file: &NewFile) -> u64 {
@@ -133,16 +179,26 @@ fn quotas_of(facts: &[Fact], dir: DirId) -> Option<&[DirId]> {
 }
 
 impl OpContext<'_> {
-    pub(super) fn require_grant(&self) -> Result<(), FsError> {
-        let is_covered =
-            |needed| self.write.grant.as_deref().is_some_and(|grant| grant.covers(&needed));
+    /// Returns what keeps the file that the operation ends counting, if the leader has found it in a snapshot.
+    pub(super) fn require_grant(&self) -> Result<Option<Effect>, FsError> {
+        let grant = self.write.grant.as_deref();
+        let is_covered = |needed| grant.is_some_and(|grant| grant.covers(&needed));
+        if self.level >= HISTORY_IS_SPARED {
+            let keeps = grant.and_then(|it| it.keeps.as_deref());
+            let kept = ended_file(self.op, self.facts).filter(|(_, file)| Some(&file.id) == keeps);
+            let fits = lasting_charge(self.op, kept.is_some(), self.facts).is_none_or(is_covered);
+            let kept = kept.zip(Since::new(self.level, ()).ok());
+            let effect =
+                kept.map(|((at, _), it)| Effect::CountAsKept(at.dir.id, at.name.clone(), it));
+            return fits.then_some(effect).ok_or(FsError::QuotaExceeded);
+        }
         // Earlier releases logged no grant for a directory that replaced another, and their entries must replay as they ran.
         let is_due = |needed: &Charge| {
             self.level >= Level::BASE || needed.amounts.iter().any(|it| it.1 != Amount::default())
         };
         let needed = charge(self.op, self.restoring(), self.facts).filter(is_due);
         let may_go_on = needed.is_none_or(is_covered);
-        may_go_on.then_some(()).ok_or(FsError::QuotaExceeded)
+        may_go_on.then_some(None).ok_or(FsError::QuotaExceeded)
     }
 
     pub(super) fn set_quota(&self, dir: DirId, change: &QuotaChange) -> OpPlan {

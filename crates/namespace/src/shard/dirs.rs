@@ -249,6 +249,7 @@ fn swap(
         bulk: None,
         shared_bytes,
         successors: None,
+        kept: None,
         replacement_regions,
         handed_on: None,
     };

@@ -72,6 +72,9 @@ pub struct Past {
     /// How many of its bytes the next version shares, and is charged for.
     #[serde(default, with = "tidewater_protocol::codec::Added::<4003>")]
     pub shared_bytes: u64,
+    /// Whether a snapshot had its file when it ended, below a quota. It then counts as that snapshot's, and not as history.
+    #[serde(default, with = "tidewater_protocol::codec::Added::<946>")]
+    pub kept: Option<Since<3, ()>>,
     /// Where its file went on, unless that was by a move, or by a restore of this very version under its name.
     #[serde(default, with = "tidewater_protocol::codec::Added::<5503>")]
     pub successors: Option<Since<1, Vec<FileSuccessor>>>,
@@ -478,10 +481,24 @@ pub fn set_shared(
     shared_bytes: u64,
     past: Past,
 ) -> Result<(), KvError> {
-    let (old, past) = (Item::of_past(&past), Past { shared_bytes, ..past });
-    update(state, version, &past);
+    recount(state, version, Item::of_past(&past), &Past { shared_bytes, ..past })
+}
+
+/// Has a version go on counting against its quotas, since a snapshot keeps its file.
+pub fn count_as_kept(
+    state: &mut dyn State,
+    (dir, name, until): (DirId, Name, Time),
+    kept: Since<3, ()>,
+) -> Result<(), KvError> {
+    let version = &Removed { dir, name, until };
+    let Some(past) = get(state, version)? else { return Ok(()) };
+    recount(state, version, Item::of_past(&past), &Past { kept: Some(kept), ..past })
+}
+
+fn recount(state: &mut dyn State, version: &Removed, old: Item, new: &Past) -> Result<(), KvError> {
+    update(state, version, new);
     let row = (Counted::History, &key(version));
-    usage::note(state, version.dir, row, Some(old), Some(Item::of_past(&past)))
+    usage::note(state, version.dir, row, Some(old), Some(Item::of_past(new)))
 }
 
 /// Notes that the file of a removed or replaced version has been let go. The version stays, for listings at its time.

@@ -262,7 +262,9 @@ impl Shard {
                 facts.extend(self.leases.claim(*dir, name));
             }
             if let Lock::Removed(removed) = lock {
-                let shared = history::get(state, removed)?.map_or(0, |past| past.shared_bytes);
+                let past = history::get(state, removed)?;
+                let (shared, kept) = past.map_or((0, None), |it| (it.shared_bytes, it.kept));
+                facts.extend(kept.map(Fact::Kept));
                 facts.extend((shared > 0).then_some(Fact::SharedBytes(shared)));
             }
             if let Lock::Name(dir, _) | Lock::Directory(dir) | Lock::Removed(Removed { dir, .. }) =
@@ -338,6 +340,9 @@ impl Shard {
             Effect::Reclaim(removed) => history::disown(state, time, &removed),
             Effect::PassDiscount(restored, name) => {
                 usage::pass_discount(state, time, restored, name.into_inner())
+            }
+            Effect::CountAsKept(dir, name, kept) => {
+                history::count_as_kept(state, (dir, name, time), kept)
             }
             Effect::Interrupt(dir, after) => history::note_interrupted(state, dir, after, time),
             Effect::KeepReceipt(dir, receipt) => receipts::add(state, time, dir, receipt),

@@ -1,8 +1,8 @@
 //! The room that an upload takes in the quotas that its object will be under.
 //!
-//! An upload may be refused or aborted, so no history gives way to its parts. They count while they fit in the free room. Beyond
+//! An upload may be refused or aborted, so nothing makes way for its parts. They count while they fit in the free room. Beyond
 //! that the upload *borrows*: it counts nowhere, like the blocks of a put that is under way, and takes parts for as long as its
-//! object would fit in place of its user's history. The completion is an ordinary save, which purges that.
+//! object would fit in place of the one that has its name. The completion is an ordinary save.
 
 use std::collections::BTreeMap;
 
@@ -77,7 +77,7 @@ impl Upload {
         Ok(xattrs.is_some_and(|it| it.value.get(BORROWS.as_bytes()).is_some()))
     }
 
-    /// Fails unless the upload would fit with so much `more`, beside its user's others, if history gave way.
+    /// Fails unless the upload would fit with so much `more`, beside its user's others, once it is completed.
     async fn require_credit(&self, more: Amount) -> S3Result<()> {
         let ((dir, name), own) = (self.target().await?, self.uncounted().await?.plus(more));
         let mut beside = self.other_loans().await?;
@@ -113,8 +113,9 @@ impl Upload {
         let found = self.root.lookup((dir, &name)).await.if_found()?;
         let object = found.and_then(|it| Object::of_file(&self.root, it));
         let onto = object.as_ref().and_then(Object::file).map(|it| it.id.redacted());
+        let replaced_bytes = object.as_ref().and_then(Object::file).map_or(0, |it| it.size());
         let is_completed = object.is_some_and(|it| it.upload.as_ref() == Some(&self.id));
-        Ok((!is_completed).then_some(UnsavedAmount { dir, onto, amount }))
+        Ok((!is_completed).then_some(UnsavedAmount { dir, onto, amount, replaced_bytes }))
     }
 
     /// What the upload holds, if no quota counts that.

@@ -48,6 +48,8 @@ pub struct Shape {
     pub limits: Limits,
     /// The size of each metadata node's log, if it can overflow.
     pub log_bytes: Option<u64>,
+    /// The format level. Below the newest, the cluster is one whose upgrade has yet to be finalized.
+    pub level: Level,
 }
 
 impl Default for Shape {
@@ -69,6 +71,7 @@ impl Default for Shape {
             retention: ClusterMap::DEFAULT_RETENTION,
             care: StoragePolicy::DEV,
             log_bytes: None,
+            level: Level::NEWEST,
             limits: Limits {
                 min_log_entries: 2,
                 max_log_entries: 8,
@@ -131,7 +134,7 @@ impl Shape {
             revoked: Default::default(),
             primary: Default::default(),
             epoch: Default::default(),
-            level: Level::NEWEST,
+            level: self.level,
             upgraded_at: None,
         };
         for region in map.region_ids() {

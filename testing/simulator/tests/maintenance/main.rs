@@ -48,6 +48,7 @@ mod shelf;
 mod snapshot_races;
 mod snapshot_restores;
 mod snapshots;
+mod spared_history;
 mod spinning;
 mod stale_answers;
 mod stalls;

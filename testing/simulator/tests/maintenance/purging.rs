@@ -11,7 +11,7 @@ use tidewater_protocol::write::Change;
 use tidewater_simulator::cluster::Shape;
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 
-use crate::quotas::{KB, check, limit, put, refused, two_sets, usage, user};
+use crate::quotas::{KB, check, giving_way, limit, put, refused, two_sets, usage, user};
 use crate::shelf::violation;
 use crate::snapshots::until_no_block_is_left;
 use crate::successors::{begin, play};
@@ -35,7 +35,7 @@ pub async fn rationed<'a>(shelf: &'a Shelf<'_>) -> &'a Client {
 
 #[test]
 fn the_last_earlier_version_of_a_listed_file_gives_way_only_to_that_file() {
-    check(0..2, two_sets(), async |shelf| {
+    check(0..2, giving_way(two_sets()), async |shelf| {
         let root = rationed(shelf).await;
         for _ in 0..6 {
             put(root, "/q/checkpoint", 40 * KB).await.unwrap();
@@ -51,7 +51,7 @@ fn the_last_earlier_version_of_a_listed_file_gives_way_only_to_that_file() {
 
 #[test]
 fn a_write_that_is_refused_or_abandoned_purges_nothing() {
-    check(0..2, two_sets(), async |shelf| {
+    check(0..2, giving_way(two_sets()), async |shelf| {
         let (root, alice) = (rationed(shelf).await, &user(shelf, EAST, 1).await);
         put_and_remove(root, "/q/roots", 50 * KB).await;
         put_and_remove(alice, "/q/hers", 40 * KB).await;
@@ -66,7 +66,7 @@ fn a_write_that_is_refused_or_abandoned_purges_nothing() {
 
 #[test]
 fn writes_take_the_oldest_versions_and_no_more_than_they_need() {
-    check(0..2, two_sets(), async |shelf| {
+    check(0..2, giving_way(two_sets()), async |shelf| {
         let root = rationed(shelf).await;
         for number in 0..400 {
             put_and_remove(root, &format!("/q/{number}"), 250).await;
@@ -80,7 +80,7 @@ fn writes_take_the_oldest_versions_and_no_more_than_they_need() {
 
 #[test]
 fn room_in_an_inner_quota_is_room_in_the_outer_one() {
-    check(0..2, two_sets(), async |shelf| {
+    check(0..2, giving_way(two_sets()), async |shelf| {
         let root = rationed(shelf).await;
         limit(root, "/q/in", 50 * KB, 100).await;
         for (path, len) in [("/q/1", 35), ("/q/2", 35), ("/q/in/3", 30)] {
@@ -94,7 +94,7 @@ fn room_in_an_inner_quota_is_room_in_the_outer_one() {
 
 #[test]
 fn a_version_is_either_restored_or_gives_way() {
-    check(0..4, two_sets(), async |shelf| {
+    check(0..4, giving_way(two_sets()), async |shelf| {
         let root = shelf.client(EAST);
         for round in 0..25 {
             let [top, old, new] = ["", "/old", "/new"].map(|it| format!("/q{round}{it}"));
@@ -115,7 +115,7 @@ fn a_version_is_either_restored_or_gives_way() {
 
 #[test]
 fn roots_save_for_another_owner_purges_nothing_of_theirs() {
-    check(0..1, shape(1, 3), async |shelf| {
+    check(0..1, giving_way(shape(1, 3)), async |shelf| {
         let (root, alice) = (rationed(shelf).await, &user(shelf, EAST, 1).await);
         put_and_remove(alice, "/q/hers", 100 * KB).await;
         let mut writer = root.writer("/q/imported", Onto::Nothing).await.unwrap();
@@ -128,7 +128,7 @@ fn roots_save_for_another_owner_purges_nothing_of_theirs() {
 
 #[test]
 fn a_former_owner_purges_nothing_of_a_file() {
-    check(0..2, two_sets(), async |shelf| {
+    check(0..2, giving_way(two_sets()), async |shelf| {
         let (root, bob) = (rationed(shelf).await, &user(shelf, EAST, 2).await);
         for _ in 0..3 {
             put(bob, "/q/f", 30 * KB).await.unwrap();
@@ -176,7 +176,7 @@ fn a_version_is_handed_over_with_whatever_it_belongs_to() {
 #[test]
 fn the_last_earlier_version_stays_when_its_file_goes_on_in_a_successor() {
     for script in ["rm d; restore d", "ln d/f g; rm d/f"] {
-        check(0..1, two_sets(), async |shelf| {
+        check(0..1, giving_way(two_sets()), async |shelf| {
             let root = rationed(shelf).await;
             root.make_dir("/q/d", 0o755).await.unwrap();
             put(root, "/q/d/f", 60 * KB).await.and(put(root, "/q/d/f", 1).await).unwrap();
@@ -190,7 +190,7 @@ fn the_last_earlier_version_stays_when_its_file_goes_on_in_a_successor() {
 
 #[test]
 fn two_users_can_replace_one_file_in_turn_for_ever() {
-    check(0..1, shape(2, 3), async |shelf| {
+    check(0..1, giving_way(shape(2, 3)), async |shelf| {
         rationed(shelf).await;
         let users = [user(shelf, EAST, 1).await, user(shelf, WEST, 2).await];
         for client in users.iter().cycle().take(12) {
@@ -215,7 +215,7 @@ fn what_a_snapshot_keeps_stays_restorable() {
 
 #[test]
 fn a_removed_directory_leaves_a_quota_with_its_parent() {
-    check(0..2, two_sets(), async |shelf| {
+    check(0..2, giving_way(two_sets()), async |shelf| {
         let root = rationed(shelf).await;
         root.make_dir_all("/q/p/d/e", 0o755).await.unwrap();
         put(root, "/q/p/d/e/f", 80 * KB).await.unwrap();
@@ -227,7 +227,7 @@ fn a_removed_directory_leaves_a_quota_with_its_parent() {
 
 #[test]
 fn a_reader_in_a_region_that_is_away_keeps_its_file() {
-    check(0..2, shape(2, 3), async |shelf| {
+    check(0..2, giving_way(shape(2, 3)), async |shelf| {
         let root = rationed(shelf).await;
         put(root, "/q/input", 100 * KB).await.unwrap();
         shelf.until_copied(WEST).await?;
@@ -283,7 +283,7 @@ fn a_region_that_stays_away_keeps_purged_blocks_only_for_the_grace() {
 #[test]
 fn a_job_that_rewrites_a_file_while_a_node_is_down_takes_no_more_room() {
     for region in [EAST, WEST] {
-        check(0..2, Shape { learners: 3, ..shape(2, 3) }, async |shelf| {
+        check(0..2, giving_way(Shape { learners: 3, ..shape(2, 3) }), async |shelf| {
             let root = rationed(shelf).await;
             put(root, "/q/f", 40 * KB).await.unwrap();
             let blocks = shelf.blocks(EAST).len();
@@ -395,7 +395,7 @@ async fn fill_with_versions<'a>(shelf: &'a Shelf<'_>) -> &'a Client {
 
 #[test]
 fn versions_give_way_while_the_region_that_has_their_replacements_is_away() {
-    check(0..2, two_sets(), async |shelf| {
+    check(0..2, giving_way(two_sets()), async |shelf| {
         let root = fill_with_versions(shelf).await;
         let cut = shelf.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
         pass_s(60).await;
@@ -411,7 +411,7 @@ fn versions_give_way_while_the_region_that_has_their_replacements_is_away() {
 
 #[test]
 fn but_not_if_its_disks_had_failed_before_it_went_away() {
-    check(0..2, two_sets(), async |shelf| {
+    check(0..2, giving_way(two_sets()), async |shelf| {
         let (root, nodes) = (fill_with_versions(shelf).await, shelf.nodes(WEST));
         nodes.iter().for_each(|node| node.machine.stop(Death::Kill));
         pass_s(5).await;

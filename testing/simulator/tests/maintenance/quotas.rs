@@ -8,8 +8,11 @@ use futures::future::{join, join_all};
 use tidewater_client::{
     Client, FsError, History, Listed, Onto, Part, Quotas, Snapshots, Time, User,
 };
+use tidewater_protocol::format::Level;
 use tidewater_protocol::planted::Bug;
-use tidewater_protocol::quota::{ListQuotas, PurgeScope, Quota, QuotaChange, Usage};
+use tidewater_protocol::quota::{
+    HISTORY_IS_SPARED, ListQuotas, PurgeScope, Quota, QuotaChange, Usage,
+};
 use tidewater_protocol::write::Change;
 use tidewater_protocol::{Entry, GroupId, RegionId, Role, ShardId};
 use tidewater_simulator::cluster::{Shape, TIMEOUT};
@@ -58,7 +61,7 @@ pub async fn usage(client: &Client, path: &str) -> Usage {
     counted(client).await.into_iter().find(|it| path_of(it) == path).unwrap().usage
 }
 
-async fn save(client: &Client, path: &str, onto: Onto, len: u64) -> Result {
+pub async fn save(client: &Client, path: &str, onto: Onto, len: u64) -> Result {
     let mut writer = client.writer_with(path, onto, client.new_secret(), Time::ZERO).await?;
     writer.write(vec![7; len as usize]).await?;
     writer.close().await.map(drop)
@@ -89,13 +92,18 @@ pub fn check(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Shelf) -> 
     });
 }
 
+/// Of a cluster that has yet to be finalized at the level from which no history gives way to a write.
+pub fn giving_way(shape: Shape) -> Shape {
+    Shape { level: Level(HISTORY_IS_SPARED.0 - 1), ..shape }
+}
+
 pub fn two_sets() -> Shape {
     Shape { sets: 2, ..shape(2, 3) }
 }
 
 #[test]
 fn no_kind_of_write_gets_round_a_quota() {
-    check(0..3, two_sets(), async |shelf| {
+    check(0..3, giving_way(two_sets()), async |shelf| {
         let root = shelf.client(EAST);
         limit(root, "/q", 100 * KB, 100).await;
         let alice = &user(shelf, WEST, 1).await;
@@ -181,7 +189,7 @@ fn a_quota_is_set_on_what_is_there_and_nests_and_follows_its_directory() {
 #[test]
 fn only_a_writers_own_history_gives_way_and_only_when_it_must() {
     // The blocks of the saves that were refused are swept.
-    check(0..3, Shape { care: forgetful(2).care, ..two_sets() }, async |shelf| {
+    check(0..3, giving_way(Shape { care: forgetful(2).care, ..two_sets() }), async |shelf| {
         let root = shelf.client(EAST);
         limit(root, "/q", 100 * KB, 100).await;
         let (alice, bob) = (&user(shelf, WEST, 1).await, &user(shelf, EAST, 2).await);
@@ -231,7 +239,7 @@ fn only_a_writers_own_history_gives_way_and_only_when_it_must() {
 
 #[test]
 fn nothing_is_purged_for_a_write_that_is_denied() {
-    check(0..2, Shape { care: forgetful(2).care, ..two_sets() }, async |shelf| {
+    check(0..2, giving_way(Shape { care: forgetful(2).care, ..two_sets() }), async |shelf| {
         let root = shelf.client(EAST);
         limit(root, "/q", 100 * KB, 100).await;
         root.make_dir("/q/closed", 0o755).await.unwrap();
@@ -246,7 +254,7 @@ fn nothing_is_purged_for_a_write_that_is_denied() {
 
 #[test]
 fn a_file_that_was_opened_just_before_its_removal_keeps_its_room_until_it_is_closed() {
-    check(0..2, shape(2, 3), async |shelf| {
+    check(0..2, giving_way(shape(2, 3)), async |shelf| {
         let root = shelf.client(EAST);
         limit(root, "/q", 100 * KB, 100).await;
         put(root, "/q/f", 90 * KB).await.unwrap();

@@ -12,10 +12,10 @@ use rand::{RngExt, SeedableRng};
 use tidewater_client::{
     Client, Difference, FsError, History, Listed, Onto, Quotas, RestoredDir, Snapshots, Time,
 };
-use tidewater_protocol::quota::PurgeScope;
+use tidewater_protocol::quota::{HISTORY_IS_SPARED, PurgeScope, Usage};
 use tidewater_protocol::{DirId, FileId, InodeNumber};
 
-use crate::quotas::{Result, limit, usage, user};
+use crate::quotas::{Result, giving_way, limit, usage, user};
 use crate::{EAST, run_as_admin, shape};
 
 const DIRS: [&str; 5] = ["/q/x", "/q/y", "/q/x/z", "/q/y/z", "/q"];
@@ -282,10 +282,12 @@ impl Model<'_> {
     }
 
     async fn write_in_a_full_quota(&mut self, path: &str, bytes: Bytes) -> bool {
-        let full = usage(self.root, "/q").await.charged().bytes;
+        let is_spared = self.root.map().level >= HISTORY_IS_SPARED;
+        let counted = |it: Usage| if is_spared { it.lasting().bytes } else { it.charged().bytes };
+        let full = counted(usage(self.root, "/q").await);
         limit(self.root, "/q", full, u64::MAX).await;
         let written = self.write(path, Onto::Replace, &bytes).await;
-        assert!(usage(self.root, "/q").await.charged().bytes <= full);
+        assert!(counted(usage(self.root, "/q").await) <= full);
         limit(self.root, "/q", u64::MAX, u64::MAX).await;
         match &written {
             Ok(()) => self.put(path, Node::file(bytes)),
@@ -422,7 +424,16 @@ impl Model<'_> {
 
 #[test]
 fn the_past_is_that_of_a_model_at_every_instant() {
-    run_as_admin(0..4, shape(1, 3), async |shelf| {
+    hold_to_the_model(shape(1, 3));
+}
+
+#[test]
+fn and_so_it_is_while_history_gives_way_to_writes() {
+    hold_to_the_model(giving_way(shape(1, 3)));
+}
+
+fn hold_to_the_model(shape: tidewater_simulator::cluster::Shape) {
+    run_as_admin(0..4, shape, async |shelf| {
         let (root, client) = (shelf.client(EAST), user(shelf, EAST, 1).await);
         let (tree, ended, purged, instants, snapshots) = Default::default();
         let mut model = Model {

@@ -5,13 +5,13 @@ use tidewater_protocol::Entry;
 
 use crate::EAST;
 use crate::purging::{put_and_remove, rationed};
-use crate::quotas::{KB, check, limit, put, refused, two_sets, usage, user};
+use crate::quotas::{KB, check, giving_way, limit, put, refused, two_sets, usage, user};
 use crate::shelf::violation;
 use crate::successors::save;
 
 #[test]
 fn a_copy_that_a_restore_saves_does_not_purge_its_source() {
-    check(0..1, two_sets(), async |shelf| {
+    check(0..1, giving_way(two_sets()), async |shelf| {
         let root = shelf.client(EAST);
         limit(root, "/q", KB, 100).await;
         put(root, "/q/log", 400).await.unwrap();
@@ -30,7 +30,7 @@ fn a_copy_that_a_restore_saves_does_not_purge_its_source() {
 
 #[test]
 fn nor_that_of_another_file_in_the_directory() {
-    check(0..2, two_sets(), async |shelf| {
+    check(0..2, giving_way(two_sets()), async |shelf| {
         let (root, paths) = (rationed(shelf).await, ["/q/d/a/log", "/q/d/b/log"]);
         for path in paths {
             root.make_dir_all(&path[..6], 0o755).await.unwrap();
@@ -47,7 +47,7 @@ fn nor_that_of_another_file_in_the_directory() {
 
 #[test]
 fn a_directory_that_comes_back_under_another_quota_gets_the_room_of_removed_files() {
-    check(0..1, two_sets(), async |shelf| {
+    check(0..1, giving_way(two_sets()), async |shelf| {
         let root = shelf.client(EAST);
         root.make_dir_all("/q/d", 0o755).await.unwrap();
         put(root, "/q/d/f", 60 * KB).await.and(root.remove_all("/q/d").await).unwrap();
@@ -76,7 +76,7 @@ fn a_directory_comes_back_with_its_quota() {
 }
 
 /// Stores the first `len` of the 100 kB of `/q/db` anew.
-async fn patch(client: &Client, len: u64) {
+pub async fn patch(client: &Client, len: u64) {
     let found = client.lookup("/q/db").await.unwrap();
     let Entry::File(file) = &found.value.entry else { unreachable!() };
     let mut writer = client.writer("/q/db", Onto::Follow(file.version())).await.unwrap();
@@ -89,7 +89,7 @@ async fn patch(client: &Client, len: u64) {
 
 #[test]
 fn what_a_restore_replaces_counts_for_all_that_the_updates_since_have_stored() {
-    check(0..2, two_sets(), async |shelf| {
+    check(0..2, giving_way(two_sets()), async |shelf| {
         let root = shelf.client(EAST);
         limit(root, "/q", 1000 * KB, 100).await;
         let mut writer = root.create("/q/db").await.unwrap();

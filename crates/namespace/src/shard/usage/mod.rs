@@ -119,7 +119,13 @@ impl Item {
     pub fn of_past(past: &Past) -> Item {
         match &past.found.entry {
             Entry::File(file) if past.ending == Ending::Removed => {
-                Item::in_history(file, past.shared_bytes, past.replaced_by.is_none())
+                let mut item =
+                    Item::in_history(file, past.shared_bytes, past.replaced_by.is_none());
+                // The snapshot keeps what the next version shares too, for longer than that version may last.
+                if past.kept.is_some() {
+                    (item.usage.history_bytes, item.usage.snapshot_bytes) = (0, file.size());
+                }
+                item
             }
             _ => Item::default(),
         }
