@@ -134,6 +134,10 @@ impl Client {
         Ok(readers.map(|reader| value_or_error(py, reader)).collect())
     }
 
+    fn mode_of_copy(&self, py: Python<'_>, path: OsString) -> PyResult<u16> {
+        call(py, &path, self.reading(py, &path)?.mode_of_copy(path.as_bytes()))
+    }
+
     fn original(&self, py: Python<'_>, path: OsString) -> PyResult<Original> {
         call(py, &path, Original::find(&self.reading(py, &path)?, path.as_bytes()))
     }

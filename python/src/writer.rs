@@ -33,7 +33,9 @@ impl Original {
     pub async fn find(client: &Client, path: &[u8]) -> tidewater_client::Result<Original> {
         let found = client.find_readable(path).await?;
         let Entry::File(file) = &found.value.entry else { return Err(FsError::IsDirectory.into()) };
-        let (mode, _pin) = (file.access.mode, client.pin(file.id, found.time));
+        let _pin = client.pin(file.id, found.time);
+        let mode =
+            client.access_of_copy(path, &tidewater_client::Stat::of_found(&found)?).await?.mode;
         Ok(Original { whole: Excerpt::whole(found), mode, _pin })
     }
 }

@@ -538,7 +538,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
             try:
                 source = self._client.original(self._strip_protocol(path1))
             except IsADirectoryError:
-                return self._copy_dir(path2, self.info(path1)["mode"])
+                return self._copy_dir(path2, self._mode_of_copy(path1))
             except FileNotFoundError:
                 if skips_dead_links and self._type(path1, follow=False) == "link":
                     return None
@@ -546,6 +546,10 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
             take_target(self._strip_protocol(path1), self._strip_protocol(path2))
             with self.open(path2, "wb", source_mode=source.mode) as target:
                 target.share(source)
+
+    def _mode_of_copy(self, path: Path) -> int:
+        """A copy of the past gets no right that has been taken since."""
+        return self._client.mode_of_copy(self._strip_protocol(path))
 
     def _copy_dir(self, path: Path, source_mode: int) -> None:
         name: str = self._strip_protocol(path)
@@ -574,15 +578,15 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
             return self._get_whole(rpath, lpath, callback, options)
         if is_by_path and os.path.isfile(lpath):
             take_target(self._strip_protocol(rpath), os.path.abspath(lpath))
-            _close_like(lpath, self.info(rpath)["mode"])
+            _close_like(lpath, self._mode_of_copy(rpath))
         elif is_by_path and not os.path.lexists(lpath):
-            info = self.info(rpath)
+            info, mode = self.info(rpath), self._mode_of_copy(rpath) & 0o777
             os.makedirs(os.path.dirname(os.path.abspath(lpath)), exist_ok=True)
             if info["type"] == "directory":
-                os.makedirs(lpath, info["mode"] & 0o777 | 0o700, exist_ok=True)
+                os.makedirs(lpath, mode | 0o700, exist_ok=True)
             else:
                 take_target(self._strip_protocol(rpath), os.path.abspath(lpath))
-                os.close(os.open(lpath, os.O_CREAT | os.O_WRONLY, info["mode"] & 0o777 | 0o200))
+                os.close(os.open(lpath, os.O_CREAT | os.O_WRONLY, mode | 0o200))
                 try:
                     super().get_file(rpath, lpath, callback, **options)
                     return
@@ -594,7 +598,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     def _get_whole(self, rpath: Path, lpath: Any, callback: Callback, options: Any) -> None:
         take_target(self._strip_protocol(rpath), copy := os.path.abspath(lpath))
         os.makedirs(os.path.dirname(copy), exist_ok=True)
-        with whole_or_not(copy, self.info(rpath)["mode"]) as file:
+        with whole_or_not(copy, self._mode_of_copy(rpath)) as file:
             super().get_file(rpath, file.name, callback, file, **options)
 
     @taking_at

@@ -121,9 +121,8 @@ impl Backup {
     pub fn attributes(&self, dir: Dir) -> Result<protocol::Directory> {
         let Some((tree, id)) = self.place_of(dir) else {
             let ctime = self.manifest.plan.date;
-            // A snapshot's top does not repeat the permissions of the directories that were above it.
             return Ok(protocol::Directory {
-                access: Access { mode: 0o700, uid: 0, gid: 0 },
+                access: protocol::snapshot::ACCESS_OF_COPY,
                 times: Times { mtime_ns: ctime.0, atime_ns: None },
                 changed: self.manifest.plan.instant,
                 ctime,
@@ -132,6 +131,14 @@ impl Backup {
             });
         };
         self.table(tree.dirs())?.get(&id)?.context("the cluster had lost this directory")
+    }
+
+    /// The most that a copy of `dir` may give, whose own permissions are `original`. See [`tidewater_client::Client::access_of_copy`].
+    pub fn access_of_copy(&self, dir: Dir, original: Access) -> Access {
+        let Dir::InSnapshot(snapshot, id) = dir else { return original };
+        let mut tops = self.manifest.plan.snapshots.iter().filter(|_| id == snapshot.dir(0));
+        tops.find(|it| it.id == snapshot)
+            .map_or(original, |it| it.ancestors.guarding_copy_of(original))
     }
 
     /// The entries of a directory, in the order of their names. An error stands for some that cannot be read.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use tidewater_client::{
-    Client, Error, Excerpt, Found, FsError, Listed, Onto, Timed, TreeEntry, run_steps, umask,
+    Client, Error, Excerpt, Found, FsError, Listed, Onto, Stat, Timed, TreeEntry, run_steps, umask,
 };
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Access, Contents, Entry};
@@ -112,7 +112,9 @@ impl Copying<'_> {
         if matches!(file.contents, Contents::Symlink(_)) {
             spare_target_of_link(client, from, to).await?;
         }
-        let mut writer = client.create_like_cp(to, Some(file.access.mode), self.replace).await?;
+        let access = self.source.access_of_copy(from, &Stat::of_found(&found)?).await;
+        let mode = access.map_err(Error::before_write)?.mode;
+        let mut writer = client.create_like_cp(to, Some(mode), self.replace).await?;
         let anew = if self.replace { Onto::Replace } else { Onto::Nothing };
         match &file.contents {
             Contents::Symlink(target) => writer
@@ -134,8 +136,9 @@ impl Copying<'_> {
     async fn tree(&self, from: &Path, to: &Path, depth: usize) -> Result<()> {
         let survey = async {
             let instant = self.source.snapshot().await?;
-            let (tree, top) = (instant.list_tree(from).await?.value, instant.stat(from).await?);
-            Ok((instant, tree, top.access.mode))
+            let tree = instant.list_tree(from).await?.value;
+            let top_mode = instant.mode_of_copy(from).await?;
+            Ok((instant, tree, top_mode))
         };
         let (instant, tree, top_mode) = &survey.await.map_err(Error::before_write)?;
         let (mask, below) =
@@ -161,8 +164,8 @@ impl Copying<'_> {
         for dirs in dirs.chunk_by(|a, b| level(a) == level(b)) {
             let making = dirs.iter().map(async |&dir| {
                 let (original, path) =
-                    (instant.stat(from.join(below(dir))).await, to.join(below(dir)));
-                let mode = mode_for(original.map_err(Error::before_write)?.access.mode);
+                    (instant.mode_of_copy(from.join(below(dir))).await, to.join(below(dir)));
+                let mode = mode_for(original.map_err(Error::before_write)?);
                 make_or_find_dir(&client_for(dir), &path, mode)
                     .await
                     .with_context(|| path.display().to_string())

@@ -17,7 +17,9 @@ use indicatif::ProgressBar;
 use rustix::fs::{CWD, FileType, XattrFlags, mknodat};
 use rustix::io::Errno;
 use tempfile::TempPath;
-use tidewater_client::{Client, Error, FsError, Kind, Listed, Reader, bits_for_copy, run_steps};
+use tidewater_client::{
+    Client, Error, FsError, History, Kind, Listed, Reader, Stat, bits_for_copy, run_steps,
+};
 use tidewater_protocol::read::FileStat;
 use tidewater_protocol::{Access, Special};
 
@@ -139,10 +141,15 @@ impl Download {
         if get.recursive && client.stat(&self.path).await?.kind == Kind::Directory {
             return self.tree(&client.snapshot().await?).await;
         }
-        self.single(history::open(client, &self.path, get.unfinished).await?).await
+        let reader = history::open(client, &self.path, get.unfinished).await?;
+        let access = match get.unfinished {
+            true => History::of(client, &self.path).await?.access_of_copy(&reader.stat()).await?,
+            false => client.access_of_copy(&self.path, &reader.stat()).await?,
+        };
+        self.single(reader, access).await
     }
 
-    async fn single(&mut self, reader: Reader) -> Result<()> {
+    async fn single(&mut self, reader: Reader, access: Access) -> Result<()> {
         let bar = progress_bar(Some(reader.stat().size))?;
         if self.local == Path::new("-") {
             return stream(reader, stdout()?, &bar).await;
@@ -161,7 +168,7 @@ impl Download {
         match beyond_links(&local).with_context(name)?.filter(|_| !is_special) {
             Some(file) => {
                 self.take(&file, &self.path.clone())?;
-                save(reader, &file, &bar).await
+                save(reader, access, &file, &bar).await
             }
             None => stream(reader, open_in_place(&local).with_context(name)?, &bar).await,
         }
@@ -174,12 +181,12 @@ impl Download {
         let tree = snapshot.list_tree(&self.path).await?.value;
         let dirs = tree.iter().filter_map(|entry| match entry.listed {
             Listed::Directory(dir) => {
-                Some(async move { snapshot.stat(dir).await.map(|stat| (dir, stat.access.mode)) })
+                Some(async move { snapshot.mode_of_copy(dir).await.map(|mode| (dir, mode)) })
             }
             Listed::File(_) => None,
         });
         let modes = HashMap::<_, _>::from_iter(run_steps(dirs.collect(), PARALLEL_FILES).await?);
-        let top_mode = snapshot.stat(&self.path).await?.access.mode;
+        let top_mode = snapshot.mode_of_copy(&self.path).await?;
         if !(self.is_named && self.local.is_dir()) {
             let above = self.local.parent().map_or(Ok(()), fs::create_dir_all);
             let made = above.and_then(|()| make_dir(&self.local, top_mode));
@@ -209,14 +216,7 @@ impl Download {
         let transfers = files.into_iter().map(|(file, path, local)| {
             let (snapshot, bar) = (snapshot.clone(), bar.clone());
             (file.size, async move {
-                let copied = match file.kind {
-                    Kind::Symlink => link(&snapshot, &path, local).await,
-                    Kind::Special(Special::Fifo) => node(FileType::Fifo, file.access, local).await,
-                    Kind::Special(Special::Socket) => {
-                        node(FileType::Socket, file.access, local).await
-                    }
-                    _ => async { save(snapshot.open(&path).await?, &local, &bar).await }.await,
-                };
+                let copied = copy_entry(&snapshot, (&path, file), local, &bar).await;
                 copied.with_context(|| path.display().to_string())
             })
         });
@@ -279,6 +279,21 @@ fn drafts(local: &Path) -> (tempfile::Builder<'static, 'static>, &Path) {
     (builder, local.parent().unwrap_or(local))
 }
 
+async fn copy_entry(
+    snapshot: &Client,
+    (path, file): (&Path, FileStat),
+    local: PathBuf,
+    bar: &ProgressBar,
+) -> Result<()> {
+    let access = snapshot.access_of_copy(path, &Stat::of_file(file, snapshot.seen())).await?;
+    match file.kind {
+        Kind::Symlink => link(snapshot, path, local).await,
+        Kind::Special(Special::Fifo) => node(FileType::Fifo, access, local).await,
+        Kind::Special(Special::Socket) => node(FileType::Socket, access, local).await,
+        _ => save(snapshot.open(path).await?, access, &local, bar).await,
+    }
+}
+
 async fn link(snapshot: &Client, path: &Path, local: PathBuf) -> Result<()> {
     let target = snapshot.read_link(path).await?.value;
     local_io(move || Ok(make_link(OsStr::from_bytes(&target), &local))).await?
@@ -305,9 +320,9 @@ async fn node(kind: FileType, source: Access, local: PathBuf) -> Result<()> {
     .await
 }
 
-async fn save(reader: Reader, local: &Path, bar: &ProgressBar) -> Result<()> {
+async fn save(reader: Reader, source: Access, local: &Path, bar: &ProgressBar) -> Result<()> {
     let cannot_write = || format!("cannot write {}", local.display());
-    let (source, beside, name) = (reader.stat().access, local.to_owned(), local.to_owned());
+    let (beside, name) = (local.to_owned(), local.to_owned());
     let (file, draft) =
         local_io(move || make_draft(&beside, source)).await.with_context(cannot_write)?;
     stream(reader, file, bar).await?;

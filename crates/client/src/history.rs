@@ -3,16 +3,17 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use tidewater_protocol::permissions::within;
 use tidewater_protocol::read::{Found, ListRemoved, Listed};
 use tidewater_protocol::receipts::FindReceipt;
 use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::write::{Receipt, Removed};
-use tidewater_protocol::{Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
+use tidewater_protocol::{Access, Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
 
 use crate::path::{Ending, Path};
 use crate::retry::Purpose;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Id, Onto, Reader, Result};
+use crate::{AsPath, Client, Error, Id, Onto, Reader, Result, Stat};
 
 /// [`History::of`] looks into so many of the directories that have had one path, the newest. A guess.
 const MAX_FORMER_DIRS: usize = 64;
@@ -228,6 +229,17 @@ impl<'a> History<'a> {
     /// Opens the newest unfinished version that the user may see.
     pub async fn open_unfinished(&self) -> Result<Reader> {
         self.client.open_found(self.newest_unfinished().await?).await
+    }
+
+    /// As [`Client::access_of_copy`], for such a version: no right that the file which it was written for has lost since.
+    pub async fn access_of_copy(&self, unfinished: &Stat) -> Result<Access> {
+        let present = match self.present().await?.map(|it| it.entry) {
+            Some(Entry::File(it)) if Some(it.inode().number()) == unfinished.inode() => {
+                Some(it.access)
+            }
+            _ => None,
+        };
+        Ok(within(unfinished.access, present, false))
     }
 
     /// Saves a copy of that version under the path. It is the next version of the file that it was written for, if

@@ -71,6 +71,14 @@ impl Stat {
         Some(self.inherited.unwrap_or_else(|| InodeNumber::of(id)))
     }
 
+    /// The attributes of a file that was looked up. The entry of a directory has none.
+    pub fn of_found(found: &Timed<Found>) -> Result<Stat> {
+        match found.value.entry {
+            Entry::File(_) => Ok(Stat::of_found_file(found)),
+            Entry::Directory(_) => Err(Error::FsError(FsError::IsDirectory, found.time)),
+        }
+    }
+
     fn of_found_file(found: &Timed<Found>) -> Stat {
         match Listed::from(&found.value) {
             Listed::File(file) => Stat::of_file(file, found.time),

@@ -80,7 +80,7 @@ impl Get {
             match top {
                 Item::Dir(dir) => getter.tree(dir, &path).await,
                 Item::File(file) => {
-                    let (directory, name) = getter.tree.place_of_lone_file().await?;
+                    let (directory, name) = getter.tree.place_of_lone_file(&file).await?;
                     getter.file((directory, name), path.clone(), file).await
                 }
             }
@@ -156,7 +156,9 @@ impl Getter {
     }
 
     fn attributes(&self, dir: Dir) -> Result<Attributes> {
-        self.backup.attributes(dir).map(|it| Attributes::new(it.access, it.times, it.xattrs))
+        let original = self.backup.attributes(dir)?;
+        let access = self.backup.access_of_copy(dir, original.access);
+        Ok(Attributes::new(original.access, original.times, original.xattrs).with(access))
     }
 
     async fn file(
@@ -165,8 +167,7 @@ impl Getter {
         shown: PathBuf,
         file: File,
     ) -> Result<()> {
-        self.tree
-            .file((&parent, &name), &shown, &file, || self.backup.read(&file, &self.nodes))
-            .await
+        let read = || self.backup.read(&file, &self.nodes);
+        self.tree.file((&parent, &name), &shown, (&file, file.access), read).await
     }
 }

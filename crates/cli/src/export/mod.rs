@@ -5,6 +5,7 @@
 pub mod directory;
 mod links;
 mod node;
+mod takeover;
 mod target;
 pub mod tree;
 
@@ -14,9 +15,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use futures::future::{BoxFuture, FutureExt};
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
-use tidewater_client::{Client, DirId, Entry, Error, Found, FsError, Id, Listed, Name, Timed};
+use tidewater_client::{
+    AsPath, Client, DirId, Entry, Error, Found, FsError, Id, Listed, Name, Stat, Timed,
+};
 use tokio::sync::OnceCell;
 
 use self::directory::LocalDir;
@@ -33,7 +35,7 @@ use crate::tree_walk::TreeWalk;
 /// Copy a tree out with its owners, permissions, times and attributes. Run again, it copies only what is missing or changed
 ///
 /// LOCAL becomes a copy of PATH as it was at one instant. A file counts as changed if its size or its time of modification
-/// differs, and is then replaced. What is only in LOCAL stays. The command ends with a list of what it could not keep, and
+/// differs, and is then replaced. What is only in LOCAL stays, and a directory that holds any is not opened to others. The command ends with a list of what it could not keep, and
 /// exits with 1 if an entry could not be copied at all. Keeping other users' files as theirs takes root's rights.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tidewater export /projects /mnt/vault/projects\n  \
@@ -79,6 +81,13 @@ impl Export {
     }
 }
 
+fn file_of(found: &Timed<Found>) -> Result<&tidewater_protocol::File, Error> {
+    match &found.value.entry {
+        Entry::File(file) => Ok(file),
+        Entry::Directory(_) => Err(FsError::IsDirectory.into()),
+    }
+}
+
 struct Exporter {
     snapshot: Client,
     tree: Arc<LocalTree>,
@@ -92,6 +101,17 @@ struct Directory {
     path: PathBuf,
     place: Option<(Arc<Directory>, Name)>,
     copy: OnceCell<Option<Arc<LocalDir>>>,
+}
+
+impl Drop for Directory {
+    /// A loop, since a drop that recursed would need stack for each level of the tree.
+    fn drop(&mut self) {
+        self.copy.take();
+        let mut above = self.place.take();
+        while let Some(mut last) = above.and_then(|(parent, _)| Arc::into_inner(parent)) {
+            above = last.place.take();
+        }
+    }
 }
 
 impl Exporter {
@@ -119,8 +139,9 @@ impl Exporter {
             self.snapshot.env().spawn_owned(async move {
                 match (exporter.copy_of(&directory).await?, file) {
                     (Some(copy), Some((path, name))) => {
-                        let found = exporter.snapshot.lookup((directory.id, &name)).await;
-                        exporter.file((&copy, &name), &path, found).await
+                        let entry = (directory.id, &name);
+                        let found = exporter.snapshot.lookup(entry).await;
+                        exporter.file((&copy, &name), (entry, &path), found).await
                     }
                     _ => Ok(()),
                 }
@@ -130,44 +151,57 @@ impl Exporter {
     }
 
     /// `None` if it, or one above it, has been reported as not exported.
-    fn copy_of<'a>(&'a self, it: &'a Directory) -> BoxFuture<'a, Result<Option<Arc<LocalDir>>>> {
-        let make = async || {
-            let (stat, xattrs) = (self.snapshot.stat(it.id), self.snapshot.xattrs(it.id));
-            let Some((stat, xattrs)) = self.judge(&it.path, tokio::try_join!(stat, xattrs))? else {
-                return Ok(None);
-            };
-            let original = Attributes::new(stat.access, stat.times, xattrs.value);
-            let Some((parent, name)) = &it.place else {
-                return self.tree.top(&it.path, original).await.map(Some);
-            };
-            let Some(parent) = self.copy_of(parent).await? else { return Ok(None) };
-            self.tree.directory((&parent, name), &it.path, original).await
+    async fn copy_of(&self, directory: &Directory) -> Result<Option<Arc<LocalDir>>> {
+        let way_up = std::iter::successors(Some(directory), |it| Some(&*it.place.as_ref()?.0));
+        let unmade = Vec::from_iter(way_up.take_while(|it| !it.copy.initialized()));
+        for it in unmade.into_iter().rev() {
+            it.copy.get_or_try_init(|| self.make_copy(it)).await?;
+        }
+        Ok(directory.copy.get().cloned().flatten())
+    }
+
+    /// Its parent has had its turn.
+    async fn make_copy(&self, it: &Directory) -> Result<Option<Arc<LocalDir>>> {
+        let Some(original) = self.judge(&it.path, self.attributes(it.id).await)? else {
+            return Ok(None);
         };
-        it.copy.get_or_try_init(make).map_ok(Option::clone).boxed()
+        let Some((parent, name)) = &it.place else {
+            return self.tree.top(&it.path, original).await.map(Some);
+        };
+        let Some(Some(parent)) = parent.copy.get() else { return Ok(None) };
+        self.tree.directory((parent, name), &it.path, original).await
+    }
+
+    async fn attributes(&self, dir: DirId) -> Result<Attributes, Error> {
+        let (stat, xattrs) = tokio::try_join!(self.snapshot.stat(dir), self.snapshot.xattrs(dir))?;
+        let access = self.snapshot.access_of_copy(dir, &stat).await?;
+        Ok(Attributes::new(stat.access, stat.times, xattrs.value).with(access))
     }
 
     async fn lone_file(&self, path: &Path) -> Result<()> {
-        let (directory, name) = self.tree.place_of_lone_file().await?;
-        self.file((&directory, &name), path, self.snapshot.find_readable(path).await).await
+        let found = self.snapshot.find_readable(path).await;
+        let Some(found) = self.judge(path, found)? else { return Ok(()) };
+        let (directory, name) = self.tree.place_of_lone_file(file_of(&found)?).await?;
+        self.file((&directory, &name), (path, path), Ok(found)).await
     }
 
     async fn file(
         &self,
         place: (&LocalDir, &Name),
-        path: &Path,
+        (entry, path): (impl AsPath, &Path),
         found: Result<Timed<Found>, Error>,
     ) -> Result<()> {
         let Some(found) = self.judge(path, found)? else { return Ok(()) };
-        let Entry::File(file) = &found.value.entry else {
-            bail!(Error::from(FsError::IsDirectory))
-        };
+        let file = file_of(&found)?;
         // Whoever may not read a file is shown its entry without the bytes and the extended attributes.
         let is_closed = file.contents.kind() == tidewater_client::Kind::File
             && !file.access.allows(self.snapshot.user(), tidewater_protocol::Access::READ);
         if is_closed {
             return self.judge(path, Err::<(), _>(FsError::AccessDenied.into())).map(drop);
         }
-        self.tree.file(place, path, file, || self.read(found.clone())).await
+        let access = self.snapshot.access_of_copy(entry, &Stat::of_found(&found)?).await;
+        let Some(access) = self.judge(path, access)? else { return Ok(()) };
+        self.tree.file(place, path, (file, access), || self.read(found.clone())).await
     }
 
     /// A file whose bytes are out of reach does not end the run, or one that is lost would keep all others in.

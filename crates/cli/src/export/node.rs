@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Timespec, Timestamps, openat, renameat, unlinkat};
 use rustix::io::Errno;
+use tidewater_protocol::Access;
 
 use crate::transfer::attributes::Attributes;
 
@@ -21,6 +22,10 @@ const NS_PER_S: i64 = 1_000_000_000;
 
 /// A new entry inherits one from its directory's default ACL. It would give its users the rights of the entry's group.
 const ACCESS_ACL: &str = "system.posix_acl_access";
+
+/// A draft's name is this, and so many random letters and digits.
+const DRAFT_PREFIX: &str = ".tidewater-";
+const DRAFT_LETTERS: usize = 6;
 
 /// A local file, link or directory.
 pub struct Node(pub File);
@@ -35,6 +40,20 @@ impl Node {
             Err(Errno::NOENT) => Ok(None),
             opened => Ok(Some(Node(opened?.into()))),
         }
+    }
+
+    /// The directory `name` in this one. A symbolic link is refused.
+    pub fn subdirectory(&self, name: &OsStr) -> io::Result<Node> {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW;
+        Ok(Node(openat(&self.0, name, flags, Mode::empty())?.into()))
+    }
+
+    pub fn is_empty(&self) -> io::Result<bool> {
+        Ok(fs::read_dir(self.path())?.next().transpose()?.is_none())
+    }
+
+    pub fn has_acl(&self) -> io::Result<bool> {
+        Ok(self.xattr_names()?.iter().any(|it| it == ACCESS_ACL))
     }
 
     /// A path that leads to this very entry, for the calls that take no such descriptor.
@@ -99,17 +118,25 @@ impl Node {
     fn wrong_xattrs(&self, wanted: &Attributes) -> io::Result<Vec<OsString>> {
         let path = self.path();
         let is_managed = |it: &OsString| it.as_bytes().starts_with(b"user.") || it == ACCESS_ACL;
-        let found = match xattr::list_deref(&path) {
-            Err(error) if error.kind() == ErrorKind::Unsupported => Vec::new(),
-            names => names?.filter(is_managed).collect(),
-        };
-        let left_over = found.into_iter().filter(|it| wanted.xattrs.get(it.as_bytes()).is_none());
+        let found = self.xattr_names()?.into_iter().filter(is_managed);
+        let left_over = found.filter(|it| wanted.xattrs.get(it.as_bytes()).is_none());
         let differing = wanted.xattrs.names().filter(|name| {
             let value = xattr::get_deref(&path, OsStr::from_bytes(name)).ok().flatten();
             value.as_deref() != wanted.xattrs.get(name).as_deref()
         });
         Ok(left_over.chain(differing.map(|it| OsStr::from_bytes(&it).into())).collect())
     }
+
+    pub fn xattr_names(&self) -> io::Result<Vec<OsString>> {
+        match xattr::list_deref(self.path()) {
+            Err(error) if error.kind() == ErrorKind::Unsupported => Ok(Vec::new()),
+            names => Ok(names?.collect()),
+        }
+    }
+}
+
+pub fn access_of(metadata: &Metadata) -> Access {
+    Access { mode: mode_of(metadata), uid: metadata.uid(), gid: metadata.gid() }
 }
 
 pub fn mode_of(metadata: &Metadata) -> u16 {
@@ -132,10 +159,15 @@ impl Draft {
         directory: &Arc<Node>,
         make: impl FnMut(&Path) -> io::Result<T>,
     ) -> io::Result<(Draft, T)> {
-        let made =
-            tempfile::Builder::new().prefix(".tidewater-").make_in(directory.path(), make)?;
-        let (made, path) = made.keep()?;
+        let mut names = tempfile::Builder::new();
+        names.prefix(DRAFT_PREFIX).rand_bytes(DRAFT_LETTERS);
+        let (made, path) = names.make_in(directory.path(), make)?.keep()?;
         Ok((Draft { directory: directory.clone(), name: path.file_name().map(Into::into) }, made))
+    }
+
+    pub fn is_name(name: &OsStr) -> bool {
+        let letters = name.as_bytes().strip_prefix(DRAFT_PREFIX.as_bytes()).unwrap_or_default();
+        letters.len() == DRAFT_LETTERS && letters.iter().all(u8::is_ascii_alphanumeric)
     }
 
     /// What has its name now. That is the draft, unless the directory's owner has swapped it.

@@ -1,6 +1,7 @@
 //! The steps that bring one local name up to date. Each waits for the disk.
 
 use std::ffi::{OsStr, OsString};
+use std::fs::Metadata;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, symlink};
@@ -10,7 +11,7 @@ use rustix::fs::{AtFlags, CWD, FileType, Mode, linkat, mknodat, readlinkat};
 use tidewater_protocol::{Contents, Special};
 
 use super::links::FirstCopy;
-use super::node::{Draft, Identity, Node, mtime_ns};
+use super::node::{Draft, Identity, Node, access_of, mtime_ns};
 use crate::transfer::attributes::Attributes;
 use crate::transfer::report::Outcome;
 
@@ -30,16 +31,28 @@ pub struct Done {
     pub identity: Identity,
 }
 
+pub fn file_type_of(contents: &Contents) -> io::Result<FileType> {
+    match contents {
+        Contents::Inline { .. } | Contents::Stored(_) => Ok(FileType::RegularFile),
+        Contents::Symlink(_) => Ok(FileType::Symlink),
+        Contents::Special(Special::Fifo) => Ok(FileType::Fifo),
+        Contents::Special(Special::Socket) => Ok(FileType::Socket),
+        // Mounts are `nodev`, and a copy must not open this machine's devices either.
+        Contents::Special(_) => Err(io::Error::other("devices are not copied")),
+    }
+}
+
 impl Target {
     pub fn file_type(&self) -> io::Result<FileType> {
-        match self.contents {
-            Contents::Inline { .. } | Contents::Stored(_) => Ok(FileType::RegularFile),
-            Contents::Symlink(_) => Ok(FileType::Symlink),
-            Contents::Special(Special::Fifo) => Ok(FileType::Fifo),
-            Contents::Special(Special::Socket) => Ok(FileType::Socket),
-            // Mounts are `nodev`, and a copy must not open this machine's devices either.
-            Contents::Special(_) => Err(io::Error::other("devices are not copied")),
-        }
+        file_type_of(&self.contents)
+    }
+
+    /// Whether the `found` entry would give nobody a right by getting the wanted attributes. Any user can give a file the
+    /// length and time of root's set-id program, or rename a stranger's private file onto the copy of their own.
+    fn has_wanted_rights(&self, found: &Metadata) -> bool {
+        let (found_access, wanted) = (access_of(found), self.wanted.access);
+        (found_access.uid, found_access.gid) == (wanted.uid, wanted.gid)
+            && (found.is_symlink() || wanted.mode & !found_access.mode & !0o700 == 0)
     }
 
     /// What has the name, if it looks like an earlier copy, with its identity if it has other names too.
@@ -51,6 +64,7 @@ impl Target {
         }
         let is_shared = found.nlink() > 1;
         let looks_same = FileType::from_raw_mode(found.mode()) == self.file_type()?
+            && self.has_wanted_rights(&found)
             && mtime_ns(&found) == self.wanted.times.mtime_ns.into()
             && match &self.contents {
                 Contents::Symlink(to) => readlinkat(&node.0, "", [])?.as_bytes() == to,
@@ -100,6 +114,10 @@ impl Target {
             return self.done(&node, Outcome::Unchanged);
         }
         let node = first.open(top)?;
+        // A user's new file can have the inode number of a first copy that the user has removed.
+        if !self.has_wanted_rights(&node.0.metadata()?) {
+            return Err(io::Error::other("its first name has been replaced"));
+        }
         let (draft, ()) = Draft::new(&self.directory, |path| {
             Ok(linkat(CWD, node.path(), CWD, path, AtFlags::SYMLINK_FOLLOW)?)
         })?;

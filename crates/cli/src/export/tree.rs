@@ -7,7 +7,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
@@ -17,13 +17,13 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use rustix::fs::FileType;
 use tidewater_client::{Name, User, user_of_process};
-use tidewater_protocol as protocol;
+use tidewater_protocol::{self as protocol, Access};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use super::directory::{Filled, LocalDir};
 use super::links::{FirstCopy, HardLinks};
 use super::node::{Draft, Identity, Node};
-use super::target::{Done, Target};
+use super::target::{Done, Target, file_type_of};
 use crate::process::stop_signal;
 use crate::transfer::attributes::Attributes;
 use crate::transfer::report::Report;
@@ -93,13 +93,25 @@ impl LocalTree {
         Ok(top)
     }
 
-    /// In place of a top: the directory and the name that one file is to have.
-    pub async fn place_of_lone_file(&self) -> Result<(Arc<LocalDir>, Name)> {
+    /// In place of a top: the directory and the name that the copy of one file is to have.
+    pub async fn place_of_lone_file(
+        &self,
+        original: &protocol::File,
+    ) -> Result<(Arc<LocalDir>, Name)> {
         let local = std::path::absolute(&self.local)?;
         let (Some(parent), Some(name)) = (local.parent(), local.file_name()) else {
             bail!("{} cannot be a file", local.display());
         };
         let parent = LocalDir::named(parent).with_context(|| parent.display().to_string())?;
+        // Whoever names /dev/null or /dev/stdout does not mean to have it replaced.
+        if let Some(there) = parent.node.child(name)? {
+            let found = FileType::from_raw_mode(there.0.metadata()?.mode());
+            ensure!(
+                found.is_file() || found.is_dir() || found == file_type_of(&original.contents)?,
+                "{} is no regular file, and is not replaced",
+                local.display()
+            );
+        }
         _ = self.top.set(parent.node.clone());
         Ok((Arc::new(parent), Name::new(name.as_bytes())?))
     }
@@ -148,15 +160,16 @@ impl LocalTree {
         }
     }
 
-    /// Brings the copy of `original` up to date, or reports why not. It calls `read` only if it needs the bytes.
+    /// Brings the copy of `original` up to date, with that `access`, or reports why not. It calls `read` only if it needs the bytes.
     pub async fn file<S: Stream<Item = Result<Bytes>>>(
         &self,
         (parent, name): (&LocalDir, &Name),
         shown: &Path,
-        original: &protocol::File,
+        (original, access): (&protocol::File, Access),
         read: impl Fn() -> S,
     ) -> Result<()> {
-        let attributes = Attributes::new(original.access, original.times, original.xattrs.clone());
+        let attributes =
+            Attributes::new(original.access, original.times, original.xattrs.clone()).with(access);
         let target = Arc::new(Target {
             directory: parent.node.clone(),
             name: OsStr::from_bytes(name.as_bytes()).into(),
@@ -169,6 +182,7 @@ impl LocalTree {
             Some(_) => self.update_link(&target, parent, original, read).await,
         };
         let Some(done) = self.judge(shown, updated)? else { return Ok(()) };
+        parent.note_copied(&target.name);
         self.report.count(shown, done.outcome, &done.not_kept)
     }
 

@@ -20,6 +20,16 @@ impl Attributes {
         Attributes { access, times, xattrs, not_kept: Vec::new() }
     }
 
+    /// With the `access` that a copy may have, if the original's would give back a right that has been taken.
+    pub fn with(mut self, access: Access) -> Attributes {
+        let Access { mode, uid, gid } = std::mem::replace(&mut self.access, access);
+        if (mode, uid, gid) != (access.mode, access.uid, access.gid) {
+            let why = "that would give a right that the cluster withholds";
+            self.not_kept.push(format!("its owner {uid}:{gid} and mode {mode:o}: {why}"));
+        }
+        self
+    }
+
     /// Makes them what a `user` who is not root can give, with no right that the original does not give.
     pub fn give_to(&mut self, user: &User, is_directory: bool) {
         let Access { mode, uid, gid } = &mut self.access;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use walkdir::WalkDir;
 
-use crate::harness::{Cluster, noise};
+use crate::harness::{Cluster, eventually, noise};
 use crate::import::{assert_same, chmod, counts, make_tree};
 
 const ONE_REGION: &str = "--regions 1 --storage-nodes 3 --shards 8";
@@ -106,6 +106,31 @@ fn no_local_link_is_followed_and_no_directory_is_replaced() {
     assert_eq!(fs::read(outside.join("victim")).unwrap(), b"old");
     assert_eq!(names(&out), ["dir", "dir/inner", "file", "taken"]);
     assert_same(&cluster, &out.join("dir"), "/t/dir");
+}
+
+#[test]
+fn a_directory_is_opened_over_what_is_only_local_only_if_it_was_filled_for_that_mode() {
+    let cluster = Cluster::up(ONE_REGION);
+    cluster.ok("mkdir -m 755 /t");
+    cluster.put("/t/removed", "in its entry");
+    cluster.put("/t/long", noise(1, 100_000));
+    let (out, storage) = (cluster.local("out"), [1, 2, 3].map(|it| format!("east-storage-{it}")));
+    let mode = || out.metadata().unwrap().mode() & 0o7777;
+    storage.iter().for_each(|node| cluster.kill(node));
+    let mut export = cluster.command("export /t out").spawn().unwrap();
+    eventually("the short file is copied", || out.join("removed").exists());
+    export.kill().and_then(|()| export.wait()).unwrap();
+    assert_eq!(mode(), 0o700);
+    cluster.ok("rm /t/removed /t/long");
+    assert!(!cluster.ok("export /t out").contains("not kept"));
+    assert_eq!(mode(), 0o755);
+
+    cluster.ok("chmod 775 /t");
+    assert!(cluster.ok("export /t out").contains("left closed, since the local /t/removed"));
+    assert_eq!(mode(), 0o1700);
+    fs::remove_file(out.join("removed")).unwrap();
+    assert!(!cluster.ok("export /t out").contains("not kept"));
+    assert_eq!((mode(), names(&out)), (0o775, vec![]));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::read::Found;
 use tidewater_protocol::snapshot::manifest::{Position, Stretch};
-use tidewater_protocol::snapshot::{Snapshot, Totals};
+use tidewater_protocol::snapshot::{Ancestors, Snapshot, Totals};
 use tidewater_protocol::{Date, DirId, HashMap, Name, SnapshotId, Time};
 use tokio::time::Instant;
 
@@ -31,7 +31,7 @@ pub(crate) struct SnapshotCache {
     /// Held while a name is asked for, so that a busy client asks once.
     pub finding: tokio::sync::Mutex<()>,
     /// Each snapshot by the first of its directories' ids. A caller may keep such an id, so none is dropped.
-    dirs: RwLock<BTreeMap<DirId, (SnapshotId, Totals)>>,
+    dirs: RwLock<BTreeMap<DirId, (SnapshotId, Totals, Ancestors)>>,
     stretches: Mutex<Generations>,
     fetching: [tokio::sync::Mutex<()>; PARALLEL_FETCHES],
 }
@@ -63,8 +63,13 @@ type Generation = BTreeMap<(DirId, Position), (Arc<Stretch>, usize)>;
 impl SnapshotCache {
     /// The snapshot that `dir` is in, if it is in one that this client has found.
     pub fn snapshot_of(&self, dir: DirId) -> Option<(SnapshotId, Totals)> {
-        let (_, &(id, totals)) = self.dirs.read().range(..=dir).next_back()?;
+        let (_, &(id, totals, _)) = self.dirs.read().range(..=dir).next_back()?;
         (dir < id.dir(totals.directories)).then_some((id, totals))
+    }
+
+    /// The directories that were above the source of a snapshot, if `dir` is its top.
+    pub fn ancestors_of(&self, dir: DirId) -> Option<Ancestors> {
+        self.dirs.read().get(&dir).map(|(.., ancestors)| ancestors.clone())
     }
 
     /// Whether `dir` is `/.snapshots`, or below that. For nearly all live directories this is one comparison.
@@ -80,7 +85,8 @@ impl SnapshotCache {
 
     /// Takes in a snapshot from the answer to a request that was sent at the time `asked`.
     pub fn add(&self, snapshot: &Arc<Snapshot>, asked: Instant) {
-        self.dirs.write().insert(snapshot.top(), (snapshot.id, snapshot.totals));
+        let known = || (snapshot.id, snapshot.totals, snapshot.ancestors.clone());
+        self.dirs.write().entry(snapshot.top()).or_insert_with(known);
         let mut names = self.names.lock();
         if names.found.len() == MAX_NAMES {
             names.found.clear();
@@ -164,7 +170,10 @@ impl Generations {
 #[test]
 fn a_live_directory_whose_id_looks_like_a_snapshots_stays_live() {
     let (cache, id) = (SnapshotCache::default(), SnapshotId::new(1000));
-    cache.dirs.write().insert(id.dir(0), (id, Totals { directories: 3, ..Totals::default() }));
+    cache.dirs.write().insert(
+        id.dir(0),
+        (id, Totals { directories: 3, ..Totals::default() }, Ancestors::default()),
+    );
     let dirs = [DirId(id.0 - 1), id.dir(0), id.dir(2), id.dir(3)];
     assert!(dirs.iter().all(|dir| dir.is_reserved()));
     assert_eq!(dirs.map(|dir| cache.has_dir(dir)), [false, true, true, false]);

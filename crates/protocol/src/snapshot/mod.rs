@@ -21,6 +21,9 @@ use crate::{Access, Date, DirId, Name, Place, ShardId, SnapshotId, Time, Timed, 
 /// from an earlier release keeps it until it is moved or removed.
 pub const SNAPSHOTS_NAME: &[u8] = b".snapshots";
 
+/// The permissions of a copy of `/.snapshots`. Its own are open to all, and it shows each user only some of its names.
+pub const ACCESS_OF_COPY: Access = Access { mode: 0o700, uid: 0, gid: 0 };
+
 /// The shard that keeps the catalog.
 pub const CATALOG: ShardId = ShardId(0);
 
@@ -176,6 +179,18 @@ impl Ancestors {
             && (is_alike(&top) || top.allows_all(Access::READ | Access::SEARCH));
         let may_search = self.0.iter().fold(0o111, |all, it| all & it.mode);
         is_exact.then_some(Access { uid, gid, mode: top.mode & (may_search * 0o7) })
+    }
+
+    /// Permissions for a copy of `top` that is below none of them, such as that of a snapshot of `jobs` in a private home.
+    /// Its group or its others are shut out if any of those could be stopped on the way.
+    pub fn guarding_copy_of(&self, top: Access) -> Access {
+        let admits_group = |it: &Access| it.gid == top.gid && it.mode & 0o110 == 0o110;
+        let kept = match self.0.iter().all(admits_group) {
+            _ if self.0.is_empty() => 0o7777,
+            true => 0o7770,
+            false => 0o7700,
+        };
+        Access { mode: top.mode & kept, ..top }
     }
 
     /// How many of them may stop somebody.
