@@ -53,7 +53,7 @@ impl Client {
         }
         let dir = target.dir;
         let sources = Arc::new(Sources::of(survey.files()));
-        let restoring = Restoring { sources, turns: Semaphore::new(PARALLEL_RESTORES) };
+        let restoring = Arc::new(Restoring { sources, turns: Semaphore::new(PARALLEL_RESTORES) });
         let mut differences = self.fill(target, survey, &restoring).await?;
         differences.sort_by(|a, b| a.0.cmp(&b.0));
         Ok((Timed { time: self.seen(), value: dir }, differences))
@@ -64,10 +64,10 @@ impl Client {
         &self,
         target: Target,
         survey: Survey,
-        restoring: &Restoring,
+        restoring: &Arc<Restoring>,
     ) -> Result<Differences> {
         let (Target { dir, is_new, is_unfinished }, Restoring { sources, turns }) =
-            (target, restoring);
+            (target, &**restoring);
         let entries = if is_new {
             Vec::new()
         } else {
@@ -131,14 +131,17 @@ impl Client {
         dir: DirId,
         name: Vec<u8>,
         child: Survey,
-        restoring: &'a Restoring,
+        restoring: &'a Arc<Restoring>,
     ) -> BoxFuture<'a, Result<Differences>> {
         Box::pin(async move {
             let fill = async {
                 let turn = restoring.turns.acquire().await;
                 let target = self.target_at((dir, &name), &child).await?;
                 drop(turn);
-                self.fill(target, child, restoring).await
+                // Awaited in place, each level of a deep tree would take stack in every poll.
+                let (client, restoring) = (self.clone(), restoring.clone());
+                let fill = async move { client.fill(target, child, &restoring).await };
+                self.env().spawn_owned(fill).await
             };
             let mut differences = match Box::pin(fill).await {
                 Err(Error::FsError(no, _)) => vec![(Vec::new(), Difference::Missing(no))],

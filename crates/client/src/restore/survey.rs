@@ -1,9 +1,15 @@
 //! What a removed directory is to get back: what its removal took, or what it listed at one instant.
+//!
+//! Any user can make a tree thousands of levels deep, so nothing here takes stack for each level. A future that awaited its
+//! child's would, in every poll, so each directory has a task of its own.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::read::{Emptied, FileStat, Listed, RemovedPage};
 use tidewater_protocol::write::{Bulk, Removed};
@@ -28,7 +34,7 @@ pub(super) struct Survey {
     pub dir: DirId,
     pub access: Access,
     pub xattrs: Xattrs,
-    pub entries: BTreeMap<Name, Part>,
+    pub entries: Parts,
     /// Whether its removal took more entries, which have been pruned with their names.
     pub is_partial: bool,
     /// When its removal began.
@@ -37,6 +43,44 @@ pub(super) struct Survey {
     left_out: Vec<(Time, Name)>,
     /// Those of them that an earlier run of its removal may have taken.
     pub doubtful: Vec<Name>,
+    /// Whether the removal is known to be one that marks all it takes, as `tidewater rm -r` does.
+    is_marked: bool,
+}
+
+/// A directory's entries, which are dropped in a loop.
+#[derive(Default)]
+pub(super) struct Parts(BTreeMap<Name, Part>);
+
+impl Deref for Parts {
+    type Target = BTreeMap<Name, Part>;
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl DerefMut for Parts {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
+
+impl IntoIterator for Parts {
+    type Item = (Name, Part);
+    type IntoIter = std::collections::btree_map::IntoIter<Name, Part>;
+    fn into_iter(mut self) -> Self::IntoIter {
+        std::mem::take(&mut self.0).into_iter()
+    }
+}
+
+impl Drop for Parts {
+    fn drop(&mut self) {
+        let mut ahead = Vec::from_iter(std::mem::take(&mut self.0).into_values());
+        while let Some(part) = ahead.pop() {
+            if let Part::Directory(child) = part {
+                ahead.extend(child.entries.into_iter().map(|(_, part)| part));
+            }
+        }
+    }
 }
 
 pub(super) enum Part {
@@ -65,6 +109,8 @@ impl Survey {
             (Some(Bulk::Surely), _) => true,
             (Some(Bulk::Maybe), _) if emptied.interrupted.is_some_and(was_then) => true,
             (_, Some(after)) if until > after => true,
+            // A worker that lists a queue and deletes each finished job looks like an `rm -r` on a mount.
+            (Some(Bulk::Maybe), _) if self.is_marked => false,
             (Some(Bulk::Maybe), _) | (None, None) => is_just_before,
             (None, Some(_)) => false,
         }
@@ -72,40 +118,53 @@ impl Survey {
 
     /// Adds all that it leaves out, at any depth, by paths that begin with `above`.
     pub fn list_left_out(&self, above: &[u8], all: &mut Vec<(Time, Vec<u8>)>) {
-        let absent = self.left_out.iter().filter(|(_, name)| !self.entries.contains_key(name));
-        all.extend(absent.map(|(until, name)| (*until, [above, name.as_bytes()].concat())));
-        for (name, part) in &self.entries {
-            if let Part::Directory(child) = part {
-                child.list_left_out(&[above, name.as_bytes(), b"/"].concat(), all);
+        let mut ahead = vec![(above.to_vec(), self)];
+        while let Some((above, survey)) = ahead.pop() {
+            let path_of = |name: &Name, end: &[u8]| [&above, name.as_bytes(), end].concat();
+            let absent = survey.left_out.iter().filter(|it| !survey.entries.contains_key(&it.1));
+            all.extend(absent.map(|(until, name)| (*until, path_of(name, b""))));
+            for (name, part) in survey.entries.iter().rev() {
+                if let Part::Directory(child) = part {
+                    ahead.push((path_of(name, b"/"), child));
+                }
             }
         }
     }
 
     /// The contents of all its files, at any depth.
     pub fn files(&self) -> Vec<FileId> {
-        let of = |part: &Part| match part {
-            Part::File(wanted) => vec![wanted.stat.id],
-            Part::Directory(child) => child.files(),
-            Part::Missing(_) => Vec::new(),
-        };
-        self.entries.values().flat_map(of).collect()
+        let (mut files, mut ahead) = (Vec::new(), Vec::from_iter(self.entries.values()));
+        while let Some(part) = ahead.pop() {
+            match part {
+                Part::File(wanted) => files.push(wanted.stat.id),
+                Part::Directory(child) => ahead.extend(child.entries.values()),
+                Part::Missing(_) => {}
+            }
+        }
+        files
     }
 
     /// Adds what an unfinished restore had yet to take from the directory that it was restoring.
     fn finish_from(&mut self, original: Survey) {
-        if !is_unfinished(self.access) {
-            return;
-        }
-        (self.dir, self.access, self.xattrs) = (original.dir, original.access, original.xattrs);
-        self.is_partial |= original.is_partial;
-        self.began = original.began;
-        self.left_out.extend(original.left_out);
-        self.doubtful.extend(original.doubtful);
-        for (name, part) in original.entries {
-            match (self.entries.get_mut(&name), part) {
-                (Some(Part::Directory(half)), Part::Directory(whole)) => half.finish_from(whole),
-                (Some(_), _) => {}
-                (None, part) => _ = self.entries.insert(name, part),
+        let mut ahead = vec![(self, original)];
+        while let Some((half, mut whole)) = ahead.pop() {
+            if !is_unfinished(half.access) {
+                continue;
+            }
+            (half.dir, half.access, half.xattrs) = (whole.dir, whole.access, whole.xattrs);
+            half.is_partial |= whole.is_partial;
+            half.began = whole.began;
+            half.left_out.extend(whole.left_out);
+            half.doubtful.extend(whole.doubtful);
+            let untaken = whole.entries.extract_if(.., |name, _| !half.entries.contains_key(name));
+            let untaken = Vec::from_iter(untaken);
+            half.entries.extend(untaken);
+            for (name, part) in half.entries.iter_mut() {
+                if let (Part::Directory(half), Some(Part::Directory(whole))) =
+                    (part, whole.entries.remove(name))
+                {
+                    ahead.push((half, whole));
+                }
             }
         }
     }
@@ -114,7 +173,8 @@ impl Survey {
 impl Client {
     /// What the removal took of the last of the directories that were `removed` at a path, which come oldest first.
     pub(super) async fn survey_last(&self, mut removed: Vec<Timed<DirId>>) -> Result<Survey> {
-        let survey = async |Timed { time, value }| self.at(time).survey_removal(value, time).await;
+        let survey =
+            async |Timed { time, value }| self.at(time).survey_removal(value, time, false).await;
         let mut taken = survey(removed.pop().ok_or(FsError::NotFound)?).await?;
         while is_unfinished(taken.access)
             && let Some(earlier) = removed.pop()
@@ -130,9 +190,22 @@ impl Client {
 
     /// Finds what the removal of `dir` took, which ended at `until`. This view is of a time after that
     /// and before any restore, so each run finds the same.
-    async fn survey_removal(&self, dir: DirId, until: Time) -> Result<Survey> {
+    fn survey_removal(
+        &self,
+        dir: DirId,
+        until: Time,
+        is_marked: bool,
+    ) -> BoxFuture<'static, Result<Survey>> {
+        let client = self.clone();
+        self.env()
+            .spawn_owned(async move { client.find_taken(dir, until, is_marked).await })
+            .boxed()
+    }
+
+    async fn find_taken(&self, dir: DirId, until: Time, is_marked: bool) -> Result<Survey> {
         let (mut taken, RemovedPage { entries: mut versions, emptied, .. }) =
             self.begin_survey(dir, until.previous()).await?;
+        taken.is_marked = is_marked;
         versions.sort_by_key(|(until, ..)| Reverse(*until));
         // A version that was purged is noted as pruned too, but it still has its name.
         let mut pruned = emptied.pruned;
@@ -141,6 +214,8 @@ impl Client {
             if !names.insert(name.clone()) {
                 continue;
             }
+            let is_marked = bulk == Some(Bulk::Surely);
+            taken.is_marked |= is_marked;
             let is_taken = taken.includes(emptied, until, bulk);
             // A version that was replaced was not there for the removal to take.
             if is_taken && bulk.is_none() && emptied.after.is_none() {
@@ -160,7 +235,7 @@ impl Client {
                     }))
                 }
                 Listed::Directory(child) => {
-                    part_of(Box::pin(self.survey_removal(child, until)).await)?
+                    part_of(self.survey_removal(child, until, is_marked).await)?
                 }
             };
             let began = if let Part::Directory(child) = &part { child.began } else { until };
@@ -178,7 +253,16 @@ impl Client {
     }
 
     /// What `dir` listed at `time`. It has been removed since.
-    pub(super) async fn survey_instant(&self, dir: DirId, time: Time) -> Result<Survey> {
+    pub(super) fn survey_instant(
+        &self,
+        dir: DirId,
+        time: Time,
+    ) -> BoxFuture<'static, Result<Survey>> {
+        let client = self.clone();
+        self.env().spawn_owned(async move { client.find_listed(dir, time).await }).boxed()
+    }
+
+    async fn find_listed(&self, dir: DirId, time: Time) -> Result<Survey> {
         let (mut survey, versions) = self.begin_survey(dir, time).await?;
         let mut by_bytes = BTreeMap::new();
         for (until, name, _, listed) in versions.entries {
@@ -194,7 +278,7 @@ impl Client {
                     Part::File(Box::new(Wanted { origin, stat, removed }))
                 }
                 Listed::Directory(child) if self.is_removed(child).await? => {
-                    part_of(Box::pin(self.survey_instant(child, time)).await)?
+                    part_of(self.survey_instant(child, time).await)?
                 }
                 Listed::Directory(_) => Part::Missing(Difference::MovedOut),
             };
@@ -221,6 +305,7 @@ impl Client {
                 began: time.next(),
                 left_out,
                 doubtful,
+                is_marked: false,
             },
             versions,
         ))
