@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use tidewater_client::{Client, Copying, Error, Snapshots};
+use tidewater_protocol::policy::RegionSet;
 use tidewater_protocol::registry::{Heartbeat, VolumeChanges};
 use tidewater_protocol::snapshot::Snapshot;
 use tidewater_protocol::{Entry, FsError, GroupId, Name, ShardId};
@@ -25,6 +26,10 @@ use crate::{Backup, trees};
 
 /// The pause between two looks at the files that no keeper has yet. A guess.
 const POLL_PERIOD: Duration = Duration::from_millis(250);
+
+/// How long the other keepers get to catch up, once each file is in one. A guess: a healthy region lags by seconds, and one
+/// that is cut off, or that a policy leaves out, must not hold the backup up.
+const LAG_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// How far a [`create`] has got.
 #[derive(Default)]
@@ -69,7 +74,7 @@ pub async fn create(client: &Client, path: &Path, progress: &Arc<Progress>) -> R
     let files = run.copy_shards(&wants).await?;
     let wants = std::mem::replace(&mut *wants.lock(), Wants::new(&run.source.directory));
     run.copy_homes(Arc::new(wants)).await?;
-    let flaws = run.until_kept().await?;
+    let (flaws, lacking) = run.until_kept().await?;
     run.copy_volumes().await?;
     run.require_plan_holds().await?;
 
@@ -77,6 +82,7 @@ pub async fn create(client: &Client, path: &Path, progress: &Arc<Progress>) -> R
         left_out.iter().filter(|it| wanted(it.1)).map(|it| it.0.clone()).collect()
     };
     run.finish(Manifest {
+        whole_in: plan.keeper_set() - lacking,
         plan,
         map: (*client.map()).clone(),
         tables: BTreeMap::new(),
@@ -108,6 +114,7 @@ async fn resume(
         || plan.keepers != *keepers
         || plan.good_until().is_some_and(|end| end <= client.date())
         || plan.instant > client.sync().await?
+        || plan.term_jump != client.term_jump()
     {
         return Ok(None);
     }
@@ -119,11 +126,11 @@ async fn resume(
 async fn begin(client: &Client, directory: Directory, keepers: KeepTimes) -> Result<Source> {
     directory.tidy(|_| false)?;
     let (map, instant) = ((*client.map()).clone(), client.sync().await?);
-    let client = client.at(instant).snapshot().await?;
+    let (term_jump, client) = (client.term_jump(), client.at(instant).snapshot().await?);
     let snapshots = Snapshots::of(&client).list().await?.value;
     let snapshots = snapshots.into_iter().map(Arc::unwrap_or_clone).collect();
     let (id, date) = (client.env().random(), client.calendar().await?.date_of(instant));
-    let plan = Plan { id, map, instant, date, keepers, snapshots };
+    let plan = Plan { id, map, instant, date, keepers, snapshots, term_jump };
     directory.save(PLAN, &plan)?;
     Ok(Source { client, plan, directory })
 }
@@ -205,14 +212,16 @@ impl Run {
         self.source.for_each(self.source.plan.map.shards.all(), copy).await.map(drop)
     }
 
-    /// Waits for as long as files go on reaching the keepers. Returns how many flaws are left.
-    async fn until_kept(&self) -> Result<u64> {
+    /// Waits for as long as files go on reaching the keepers. Returns how many flaws are left, and the keepers that lack
+    /// what another has.
+    async fn until_kept(&self) -> Result<(u64, RegionSet)> {
         let Source { client, plan, .. } = &*self.source;
         let regions = plan.keepers.keys().copied().collect();
         // It lasts at least until every disk that works has sent a heartbeat.
         let timeout = client.timeout().max(3 * Heartbeat::PERIOD);
         let mut copying = Copying::new(regions, plan.instant, timeout);
         let (mut counts, mut homes) = (BTreeMap::new(), Vec::from_iter(plan.map.shards.all()));
+        let mut all_kept = None;
         loop {
             let doubts = self.doubts().await?;
             let look = |home: ShardId| {
@@ -225,10 +234,19 @@ impl Run {
             if self.progress.awaited.swap(awaited, Relaxed) != awaited {
                 copying.note_progress();
             }
-            if awaited == 0 || plan.keepers.is_empty() || copying.has_stalled(client).await {
-                return Ok(sum(|it| it.all));
+            let lacking = counts.values().fold(RegionSet::default(), |all, it| all | it.lacking);
+            let is_over = match awaited {
+                0 => {
+                    let waited = all_kept.get_or_insert_with(Instant::now).elapsed();
+                    lacking.count() == 0 || waited >= LAG_TIMEOUT.min(timeout)
+                }
+                _ => plan.keepers.is_empty() || copying.has_stalled(client).await,
+            };
+            if is_over {
+                return Ok((sum(|it| it.all), lacking));
             }
-            homes = counts.iter().filter(|it| it.1.passing > 0).map(|it| *it.0).collect();
+            let is_open = |it: &FlawCount| it.passing > 0 || it.lacking.count() > 0;
+            homes = counts.iter().filter(|it| is_open(it.1)).map(|it| *it.0).collect();
             sleep(POLL_PERIOD).await;
         }
     }
@@ -254,10 +272,14 @@ impl Run {
     async fn require_plan_holds(&self) -> Result<()> {
         let Source { client, plan, .. } = &*self.source;
         client.refresh_map().await?;
+        client.sync().await?;
         let now = Keepers::find(client).await?.regions;
         if client.map().epoch != plan.map.epoch {
             // A promotion can cut off writes that the shards which were read first had.
             Err(Error::InstantLost).context("the primary region has changed; run this again")
+        } else if client.term_jump() != plan.term_jump {
+            // So can metadata nodes that are restored from their own backups.
+            Err(Error::InstantLost).context("the cluster has lost writes meanwhile; run this again")
         } else if plan.keepers.iter().any(|(region, time)| now.get(region) < Some(time)) {
             bail!("a storage node has stopped keeping erased blocks for as long; run this again")
         } else if plan.good_until().is_some_and(|end| end <= client.date()) {

@@ -3,13 +3,14 @@
 //! A file may be listed on any shard. So what the entries want is dealt into a pile for each home, on the local disk, and
 //! each home is then read once, in the order of its keys. That is a partitioned join, and needs the memory of one shard's ids.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_check::{Piles, Spill};
 use tidewater_protocol::backup::{ScanRecords, ScanTails, ScannedRecord};
 use tidewater_protocol::losses::Doubts;
+use tidewater_protocol::policy::RegionSet;
 use tidewater_protocol::{Contents, File, FileId, RegionId, ShardId, Tail};
 
 use crate::directory::Directory;
@@ -74,29 +75,29 @@ pub async fn copy(
     keepers: &KeeperDoubts,
 ) -> Result<()> {
     if source.has(&manifest::flaws(home)).await
+        && source.has(&manifest::gaps(home)).await
         && source.has(&manifest::layouts(home)).await
         && source.has(&manifest::tails(home)).await
     {
         return Ok(());
     }
-    let ((mut records, tails), mut flaws) = (wants.of(home).await?, BTreeMap::new());
-    copy_tails(source, home, &tails, &mut records, &mut flaws).await?;
+    let ((mut records, tails), mut found) = (wants.of(home).await?, Findings::default());
+    copy_tails(source, home, &tails, &mut records, &mut found.flaws).await?;
     records.sort_unstable_by_key(|&(id, needs_layout)| (id, !needs_layout));
     records.dedup_by_key(|(id, _)| *id);
     let mut layouts = source.writer(&manifest::layouts(home))?;
     let take = |id, record: Option<ScannedRecord>| {
-        flaws.extend(flaw_of(&record).map(|flaw| (id, flaw)));
+        // A tail that is gone can have the id of its first record.
+        if !found.flaws.contains_key(&id) {
+            found.note(id, record.as_ref(), source.plan.keeper_set());
+        }
         record.and_then(|it| it.layout).map_or(Ok(()), |layout| layouts.push(id, layout))
     };
     read_records(source, home, &records, keepers, take).await?;
     // The flaws go with these layouts, so those of an earlier run must not outlast a crash here.
     _ = std::fs::remove_file(source.directory.0.join(manifest::flaws(home).0));
     layouts.finish(source.client.env()).await?;
-    write_flaws(source, home, flaws).await
-}
-
-fn flaw_of(record: &Option<ScannedRecord>) -> Option<Flaw> {
-    record.as_ref().map_or(Some(Flaw::Gone), |it| (!it.is_kept).then_some(Flaw::NotKept))
+    found.save(source, home).await
 }
 
 /// Adds the records of their extents to `records`. Those have the same home.
@@ -144,10 +145,56 @@ async fn read_records(
     Ok(())
 }
 
-async fn write_flaws(source: &Source, home: ShardId, flaws: BTreeMap<FileId, Flaw>) -> Result<()> {
-    let mut table = source.writer(&manifest::flaws(home))?;
-    flaws.into_iter().try_for_each(|(id, flaw)| table.push(id, flaw))?;
-    table.finish(source.client.env()).await
+/// What one home's records lack.
+#[derive(Default)]
+struct Findings {
+    flaws: BTreeMap<FileId, Flaw>,
+    gaps: BTreeMap<FileId, RegionSet>,
+}
+
+impl Findings {
+    fn load(source: &Source, home: ShardId) -> Result<Findings> {
+        let mut found = Findings::default();
+        for block in source.table(&manifest::flaws(home))?.blocks() {
+            found.flaws.extend(block?);
+        }
+        for block in source.table(&manifest::gaps(home))?.blocks() {
+            found.gaps.extend(block?);
+        }
+        Ok(found)
+    }
+
+    /// The flaws come last, since a run takes their table for the sign that the home is done.
+    async fn save(self, source: &Source, home: ShardId) -> Result<()> {
+        let mut gaps = source.writer(&manifest::gaps(home))?;
+        self.gaps.into_iter().try_for_each(|(id, regions)| gaps.push(id, regions))?;
+        gaps.finish(source.client.env()).await?;
+        let mut flaws = source.writer(&manifest::flaws(home))?;
+        self.flaws.into_iter().try_for_each(|(id, flaw)| flaws.push(id, flaw))?;
+        flaws.finish(source.client.env()).await
+    }
+
+    /// Takes in what the home says of the record `id`, and returns whether that is news. A keeper that has had a record
+    /// keeps its blocks from then on.
+    fn note(&mut self, id: FileId, record: Option<&ScannedRecord>, keepers: RegionSet) -> bool {
+        let (flaw, gap) = (self.flaws.remove(&id), self.gaps.remove(&id));
+        // An earlier release says only that some keeper has it.
+        let kept_by = |it: &ScannedRecord| {
+            if it.is_kept && keepers.count() == 1 { keepers } else { it.kept_by }
+        };
+        let lacking = gap.unwrap_or(keepers) - record.map(kept_by).unwrap_or_default();
+        if gap.is_some() || record.is_some_and(|it| it.is_kept) {
+            self.gaps.extend((lacking.count() > 0).then_some((id, lacking)));
+        } else {
+            self.flaws.insert(id, if record.is_some() { Flaw::NotKept } else { Flaw::Gone });
+        }
+        (flaw.as_ref(), gap.as_ref()) != (self.flaws.get(&id), self.gaps.get(&id))
+    }
+
+    /// The records that a copy or a repair may yet bring to a first keeper.
+    fn passing(&self) -> impl Iterator<Item = FileId> {
+        self.flaws.iter().filter(|it| *it.1 == Flaw::NotKept).map(|it| *it.0)
+    }
 }
 
 /// How many flaws a home has.
@@ -156,33 +203,31 @@ pub struct FlawCount {
     pub all: u64,
     /// Those that a copy or a repair may yet end.
     pub passing: u64,
+    /// The keepers that lack some record which has no flaw.
+    pub lacking: RegionSet,
 }
 
-/// Asks again about the records that no keeper had.
+/// Asks again about the records that some keeper lacked.
 pub async fn look_again(
     source: &Source,
     home: ShardId,
     keepers: &KeeperDoubts,
 ) -> Result<FlawCount> {
-    let mut flaws = BTreeMap::new();
-    for block in source.table(&manifest::flaws(home))?.blocks() {
-        flaws.extend(block?);
-    }
-    let passing = |flaws: &BTreeMap<FileId, Flaw>| {
-        Vec::from_iter(flaws.iter().filter(|it| *it.1 == Flaw::NotKept).map(|it| (*it.0, false)))
-    };
-    let waiting = passing(&flaws);
-    let take = |id, record| {
-        match flaw_of(&record) {
-            Some(flaw) => flaws.insert(id, flaw),
-            None => flaws.remove(&id),
-        };
+    let (mut found, mut has_news) = (Findings::load(source, home)?, false);
+    let waiting = BTreeSet::from_iter(found.passing().chain(found.gaps.keys().copied()));
+    let waiting = Vec::from_iter(waiting.into_iter().map(|id| (id, false)));
+    let take = |id, record: Option<ScannedRecord>| {
+        has_news |= found.note(id, record.as_ref(), source.plan.keeper_set());
         Ok(())
     };
     read_records(source, home, &waiting, keepers, take).await?;
-    let count = FlawCount { all: flaws.len() as u64, passing: passing(&flaws).len() as u64 };
-    if count.passing < waiting.len() as u64 {
-        write_flaws(source, home, flaws).await?;
+    let count = FlawCount {
+        all: found.flaws.len() as u64,
+        passing: found.passing().count() as u64,
+        lacking: found.gaps.values().fold(RegionSet::default(), |all, &it| all | it),
+    };
+    if has_news {
+        found.save(source, home).await?;
     }
     Ok(count)
 }

@@ -14,6 +14,10 @@ use tidewater_protocol::{GroupId, NodeKind, RegionId};
 /// Enough to connect to a node on another continent, and for it to ask its disks.
 const TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How many storage failures a backup's spans must bear after its instant. A file that is purged while one of its disks is
+/// dead is never repaired, so a span that lacks a block now does not count as kept.
+const FAILURES_BORNE: u8 = 2;
+
 /// How many nodes are named as the reason why their region is none.
 const NAMED_NODES: usize = 5;
 
@@ -63,13 +67,13 @@ impl Keepers {
     }
 }
 
-/// What each of `regions` was once given, and may be unable to read now. Its disks must have been `heard_within` that time.
+/// What each of `regions` was once given, and may be unable to read after further failures. Its disks must have been `heard_within` that time.
 pub async fn doubts(
     client: &Client,
     regions: &BTreeMap<RegionId, Duration>,
     heard_within: Duration,
 ) -> Result<BTreeMap<RegionId, Doubts>> {
-    let call = ListDoubts { heard_within, away: BTreeMap::new() };
+    let call = ListDoubts { heard_within, away: BTreeMap::new(), margin: FAILURES_BORNE };
     let mut all = client.call_replica(GroupId::Registry, &call).await?;
     all.retain(|region, _| regions.contains_key(region));
     for (&region, doubts) in &mut all {

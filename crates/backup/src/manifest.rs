@@ -5,6 +5,8 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::codec::Added;
+use tidewater_protocol::policy::RegionSet;
 use tidewater_protocol::snapshot::Snapshot;
 use tidewater_protocol::volume::Volume;
 use tidewater_protocol::{
@@ -28,9 +30,16 @@ pub struct Plan {
     pub keepers: BTreeMap<RegionId, Duration>,
     /// The snapshots. In a manifest, only those that it has.
     pub snapshots: Vec<Snapshot>,
+    /// The client's [`term_jump`](tidewater_client::Client::term_jump) at the instant.
+    #[serde(default, with = "Added::<943>")]
+    pub(crate) term_jump: u64,
 }
 
 impl Plan {
+    pub(crate) fn keeper_set(&self) -> RegionSet {
+        self.keepers.keys().copied().collect()
+    }
+
     /// No block of the backup is given up before this, unless no region keeps any.
     pub fn good_until(&self) -> Option<Date> {
         let shortest = self.keepers.values().min()?.as_nanos().try_into().unwrap_or(i64::MAX);
@@ -58,9 +67,18 @@ pub struct Manifest {
     pub damaged_snapshots: Vec<Name>,
     /// For each region that is no keeper, why not.
     pub other_regions: Vec<String>,
+    /// The keepers that each have all of its bytes. An earlier release did not note them.
+    #[serde(default, with = "Added::<941>")]
+    pub(crate) whole_in: RegionSet,
 }
 
 impl Manifest {
+    /// The regions of which any one is enough to get back all that it protects.
+    pub fn regions(&self) -> impl Iterator<Item = RegionId> {
+        let keepers = self.plan.keepers.keys().copied();
+        keepers.filter(|&it| self.whole_in.contains(it) || self.plan.keepers.len() == 1)
+    }
+
     /// Whether it protects all that the cluster had.
     pub fn is_whole(&self) -> bool {
         self.flaws == 0 && self.damaged_snapshots.is_empty()
@@ -77,7 +95,9 @@ pub enum Flaw {
 impl fmt::Display for Flaw {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Flaw::NotKept => "no region that keeps erased blocks has all of its bytes",
+            Flaw::NotKept => {
+                "no region that keeps erased blocks has all of its blocks on disks that answer"
+            }
             Flaw::Gone => "it was purged, or its layout was lost, before the backup could read it",
         })
     }
@@ -119,6 +139,11 @@ pub fn layouts(home: ShardId) -> TableName<FileId, Layout> {
 
 pub fn flaws(home: ShardId) -> TableName<FileId, Flaw> {
     Tree::Shard(home).name("flaws")
+}
+
+/// The keepers that lack each record which another keeper has. Only an unfinished backup has this table.
+pub fn gaps(home: ShardId) -> TableName<FileId, RegionSet> {
+    Tree::Shard(home).name("gaps")
 }
 
 pub fn volumes() -> TableName<VolumeId, Volume> {

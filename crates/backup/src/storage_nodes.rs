@@ -124,7 +124,7 @@ impl StorageNodes {
                 let silence = silent.first().map_or(String::new(), |(node, (_, failure))| {
                     let (count, all, address) = (silent.len(), self.nodes.len(), &node.address);
                     format!(
-                        ", and {count} of {all} storage nodes do not answer ({address}: {failure})"
+                        ", and {count} of {all} storage nodes do not answer ({address}: {failure}); one whose credential has been revoked needs `admin renew`"
                     )
                 });
                 bail!(

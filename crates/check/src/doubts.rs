@@ -27,6 +27,7 @@ pub struct Doubted<'a> {
 impl<'a> Doubted<'a> {
     pub async fn in_region_of(client: &'a Client) -> Result<Doubted<'a>> {
         let call = ListDoubts {
+            margin: 0,
             heard_within: Heartbeat::PERIOD * MISSED_HEARTBEATS,
             away: Default::default(),
         };

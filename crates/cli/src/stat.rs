@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use jiff::Timestamp;
 use serde::Serialize;
-use tidewater_client::{Client, Id, Kind, Listed, Policies, Special, Timed};
+use tidewater_client::{Client, Error, Id, Kind, Listed, Policies, Special, Timed};
 use tidewater_protocol::{Contents, Entry};
 
 use crate::options::Options;
@@ -27,7 +27,7 @@ pub struct Stat {
     #[arg(long, value_name = "TIME")]
     at: Option<When>,
     /// Print {"path", "kind", "size", "id", "mode", "uid", "gid", "mtime", "ctime"}, or for several paths a list of those.
-    /// A file that you may read also has "regions": those that hold its bytes now
+    /// A file that you may read also has "regions": those that hold its bytes now. If that cannot be told, the exit code is 75
     #[arg(long)]
     json: bool,
     #[arg(required = true, value_name = "PATH")]
@@ -37,10 +37,19 @@ pub struct Stat {
 impl Stat {
     pub async fn run(self, options: &Options) -> Result<()> {
         let client = options.reader_at(self.at).await?;
-        let mut all = Vec::new();
+        let (mut all, mut unlocated) = (Vec::new(), Ok(()));
         let found = paths::for_each(&self.paths, async |path| {
             let details = self.details(&client, path).await?;
-            all.push(Details { regions: holders(&client, path, &details).await, ..details });
+            let mut regions = None;
+            if details.summary.kind == names(Kind::File).0 {
+                // Its other attributes are worth showing even if its home does not answer.
+                let failure = || format!("{}: cannot tell which regions hold it", path.display());
+                match holders(&client, path).await.with_context(failure) {
+                    Ok(held) => regions = held,
+                    Err(error) => unlocated = Err(error),
+                }
+            }
+            all.push(Details { regions, ..details });
             anyhow::Ok(())
         });
         match (found.await, self.json, &all[..]) {
@@ -51,7 +60,8 @@ impl Stat {
                 let paragraphs: Vec<_> = all.iter().map(Details::paragraph).collect();
                 output::lines([paragraphs.join("\n\n")]).and(found)
             }
-        }
+        }?;
+        unlocated
     }
 
     async fn details(&self, client: &Client, path: &Path) -> Result<Details> {
@@ -77,17 +87,15 @@ impl Stat {
     }
 }
 
-/// The regions that hold a regular file. Its other attributes are worth showing even if its home does not say.
-async fn holders(client: &Client, path: &Path, details: &Details) -> Option<Vec<String>> {
-    if details.summary.kind != names(Kind::File).0 {
-        return None;
-    }
+/// The regions that hold a regular file, unless the user may not read it or it has gone.
+async fn holders(client: &Client, path: &Path) -> Result<Option<Vec<String>>, Error> {
     let client = client.with_timeout(client.timeout().min(HOLDERS_TIMEOUT));
-    let found = client.find_readable(path).await.ok()?;
-    let is_same =
-        matches!(&found.value.entry, Entry::File(it) if it.size() == details.summary.size);
-    let copies = Policies::of(&client).copies(is_same.then_some(&found)?).await.ok()?;
-    Some(copies.held.into_iter().map(|it| client.map().region_name(it).into()).collect())
+    let copies = async { Policies::of(&client).copies(&client.find_readable(path).await?).await };
+    let name = |region| client.map().region_name(region).into();
+    match copies.await {
+        Err(Error::FsError(..)) => Ok(None),
+        copies => Ok(Some(copies?.held.into_iter().map(name).collect())),
+    }
 }
 
 #[derive(Serialize)]

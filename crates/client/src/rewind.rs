@@ -65,6 +65,11 @@ impl Client {
         Era { term_jump: term_jump.load(SeqCst), rewinds: rewinds.load(SeqCst) }
     }
 
+    /// A number that rises when the client hears that the cluster has lost writes.
+    pub fn term_jump(&self) -> u64 {
+        self.era().term_jump
+    }
+
     /// Has `follow` told the cluster's time whenever that has gone back, before any answer is dated by it. Later times
     /// that the client gave out until then belong to writes that were given up. A client keeps only the first such hook.
     pub fn on_rewind(&self, follow: impl Fn(Time) + Send + Sync + 'static) {

@@ -223,7 +223,8 @@ impl Client {
     async fn until_disks_are_sound(&self, since: Instant) -> Result<()> {
         let (mut least_left, mut progressed) = (u32::MAX, Instant::now());
         loop {
-            let call = ListDoubts { heard_within: since.elapsed(), away: BTreeMap::new() };
+            let call =
+                ListDoubts { heard_within: since.elapsed(), away: BTreeMap::new(), margin: 0 };
             let doubts = self.call_replica(GroupId::Registry, &call).await?;
             match doubts.get(&self.region()).map_or(u32::MAX, |doubts| doubts.volume_count) {
                 0 => return Ok(()),

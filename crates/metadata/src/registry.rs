@@ -134,11 +134,11 @@ impl Node {
     async fn list_doubts(
         &self,
         context: &Context,
-        ListDoubts { heard_within, away }: ListDoubts,
+        ListDoubts { heard_within, away, margin }: ListDoubts,
     ) -> Result<BTreeMap<RegionId, Doubts>, RpcError> {
         let is_fresh = self.census.heard_within(heard_within);
         let mut doubts =
-            self.confirmed_survey(move |survey| survey.doubts(is_fresh, &away)).await?;
+            self.confirmed_survey(move |survey| survey.doubts(is_fresh, &away, margin)).await?;
         if !matches!(*context.role, Role::Meta(_)) {
             doubts.values_mut().for_each(|doubts| doubts.files.clear());
         }

@@ -102,7 +102,7 @@ impl Node {
                     let lags =
                         map.region_ids().map(|it| (it, self.now().since(marks[usize::from(it.0)])));
                     let away = lags.filter(|it| believes_absent && it.1 > MAX_LAG).collect();
-                    self.call_any(registry, &ListDoubts { heard_within, away }).await?
+                    self.call_any(registry, &ListDoubts { heard_within, away, margin: 0 }).await?
                 }
                 false => BTreeMap::new(),
             };

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{BlockId, BlockServiceError, SpanId};
 use crate::losses::Doubts;
+use crate::policy::RegionSet;
 use crate::{
     DirId, Directory, DiskId, Entry, Extent, FileId, Layout, Name, RegionId, ShardId, Tail, Time,
     call,
@@ -79,6 +80,9 @@ pub struct ScannedRecord {
     pub layout: Option<Layout>,
     /// Whether one of the keepers holds all of its spans.
     pub is_kept: bool,
+    /// Those that do. An earlier release does not say.
+    #[serde(default, with = "crate::codec::Added::<940>")]
+    pub kept_by: RegionSet,
 }
 
 /// Reads a whole block that matches its span's digest, even if it has been erased and is only kept. The reply is as to

@@ -70,6 +70,9 @@ pub struct ListDoubts {
     /// These regions have been away for so long. Each counts as it was when it was last heard.
     #[serde(default, with = "crate::codec::Added::<6803>")]
     pub away: BTreeMap<RegionId, Duration>,
+    /// A volume is in doubt too unless it could bear so many more failures.
+    #[serde(default, with = "crate::codec::Added::<942>")]
+    pub margin: u8,
 }
 call!(ListDoubts => BTreeMap<RegionId, Doubts>);
 

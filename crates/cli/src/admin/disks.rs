@@ -16,6 +16,7 @@ use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{ClusterMap, DiskId, GroupId, NodeKind, RegionId};
 use tokio::time::{Instant, sleep};
 
+use super::kept::{KeptBlocks, Leaving};
 use super::{CALL_TIMEOUT, Cluster, POLL_PERIOD, node_named, require_not_lost, wait};
 use crate::exit::Exit;
 use crate::output::{self, count};
@@ -150,7 +151,7 @@ pub fn disk(text: &str) -> Result<Disk> {
 ///
 /// This is refused if the rest of the region has too few machines or too little room. If the room runs out later, it
 /// exits with 75, and the drain goes on by itself once there is more. Erased blocks that are kept for backups do not
-/// move. If any are left at the end, it exits with 1: leave the node running until their time is up.
+/// move. If any are left at the end, or may be, it exits with 1: leave the node running until their time is up.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin drain east-storage-3")]
 pub struct Drain {
@@ -165,27 +166,6 @@ pub struct Drain {
     no_wait: bool,
     #[command(flatten)]
     kept: KeptBlocks,
-}
-
-/// For the commands after which disks are switched off.
-#[derive(Clone, Copy, Default, clap::Args)]
-pub struct KeptBlocks {
-    /// Go on though its disks keep erased blocks, which backups may need
-    #[arg(long)]
-    drop_kept: bool,
-}
-
-impl KeptBlocks {
-    /// Fails if the `disks` of `what` keep any, and the flag is not given.
-    pub fn allow_dropping(self, what: &str, disks: impl Iterator<Item = DiskStatus>) -> Result<()> {
-        match disks.map(|it| it.kept_bytes).fold(0, u64::saturating_add) {
-            kept @ 1.. if !self.drop_kept => bail!(Exit::no(format!(
-                "the disks of {what} keep {} of erased blocks, which backups may need. Leave them running until `keep_erased` has passed, or add --drop-kept",
-                ByteSize(kept)
-            ))),
-            _ => Ok(()),
-        }
-    }
 }
 
 impl Drain {
@@ -243,8 +223,16 @@ impl Drain {
         })
         .await?;
         let what = self.what.join(" and ");
-        let disks = cluster.disks().await?.into_iter().filter(|it| named.contains(&it.at.disk));
-        self.kept.allow_dropping(&what, disks).context("all that is in use has been moved")?;
+        let nodes = map.nodes.iter().filter(|it| self.what.contains(&it.1.name)).map(|it| *it.0);
+        let leaving = Leaving {
+            nodes: nodes.collect(),
+            disks: named.into_iter().collect(),
+            are_drained: true,
+        };
+        for region in regions {
+            let verdict = self.kept.allow_dropping(cluster, (&what, region), &leaving).await;
+            verdict.context("all that is in use has been moved")?;
+        }
         output::lines([format!("{what} can be switched off.")])
     }
 

@@ -26,10 +26,13 @@ pub struct WaitHealthy {
     /// volumes must have been rebuilt
     #[arg(long, value_name = "NODE")]
     without: Vec<String>,
-    /// A kind of failure that you accept, by the section that `status` names for it, such as a-full-cluster or files-that-cannot-be-read
+    /// A kind of failure that you accept, by the section that `status` names for it, such as a-full-cluster or files-that-cannot-be-read. Or a-set-of-two
     #[arg(long, value_name = "SECTION")]
     despite: Vec<String>,
 }
+
+/// What `--despite` calls a replica set of two voters.
+const PAIR: &str = "a-set-of-two";
 
 /// For each group, the last entry that any replica had applied when the wait began.
 type Goals = BTreeMap<GroupId, u64>;
@@ -53,6 +56,7 @@ impl WaitHealthy {
             match status {
                 Ok(Health { status, troubles: found, .. }) => {
                     troubles.extend(troubles_in(&status, &down, &mut goals));
+                    troubles.extend(self.pair_of_voters(&status));
                     troubles.extend(found.iter().filter_map(|it| self.failure(it)));
                 }
                 Err(error) => troubles.push(error.to_string()),
@@ -68,6 +72,16 @@ impl WaitHealthy {
             }
             sleep(POLL_PERIOD / 5).await;
         }
+    }
+
+    /// A replica set of two has no majority without either node.
+    fn pair_of_voters(&self, ClusterStatus { map, .. }: &ClusterStatus) -> Option<String> {
+        let has_pair = map.sets(map.primary).iter().any(|set| set.len() == 2);
+        (has_pair && !self.despite.iter().any(|it| it == PAIR)).then(|| {
+            format!(
+                "a replica set of two cannot spare either node. Add a third, or --despite {PAIR}"
+            )
+        })
     }
 
     /// The words for a `trouble` that makes `status` say FAILING, unless the operator accepts it.

@@ -5,6 +5,7 @@ mod credentials;
 mod disks;
 mod finalize;
 mod health;
+mod kept;
 mod lost_files;
 mod nodes;
 mod primary;

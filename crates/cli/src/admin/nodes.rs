@@ -16,6 +16,7 @@ use tidewater_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
+use super::kept::{KeptBlocks, Leaving};
 use super::{
     Cluster, POLL_PERIOD, deployment, disks, node_named, region_named, require_not_lost, wait,
 };
@@ -183,7 +184,7 @@ pub struct Remove {
     /// The node
     node: String,
     #[command(flatten)]
-    kept: disks::KeptBlocks,
+    kept: KeptBlocks,
 }
 
 impl Remove {
@@ -373,7 +374,7 @@ impl Cluster<'_> {
         })
     }
 
-    async fn remove(&self, name: &str, kept: disks::KeptBlocks) -> Result<()> {
+    async fn remove(&self, name: &str, kept: KeptBlocks) -> Result<()> {
         let mut map = self.next_map().await?;
         let is_gone = || {
             output::lines([format!(
@@ -407,8 +408,8 @@ impl Cluster<'_> {
             }
         }
         if let Node { kind: NodeKind::Storage, region, .. } = map.nodes[&id] {
-            let disks = self.confirmed_disks(region).await?.into_iter();
-            kept.allow_dropping(name, disks.filter(|disk| disk.at.node == id))?;
+            let leaving = Leaving { nodes: [id].into(), are_drained: true, ..Leaving::default() };
+            kept.allow_dropping(self, (name, region), &leaving).await?;
         }
         map.nodes.remove(&id);
         self.set_map(map.clone()).await?;

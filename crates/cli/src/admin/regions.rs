@@ -4,12 +4,13 @@
 //! every block. Only then does it leave the map. Nothing on its own disks is erased.
 
 use anyhow::{Context, Result, bail};
+use futures::TryFutureExt;
 use futures::future::join_all;
 use tidewater_check::{Depth, whole_in_none};
 use tidewater_client::{Client, Error, OVERDUE_COPY, Policies};
-use tidewater_protocol::registry::ListDisks;
-use tidewater_protocol::{ClusterMap, GroupId, PrimaryEpoch, RegionId, RegionState};
+use tidewater_protocol::{ClusterMap, NodeKind, PrimaryEpoch, RegionId, RegionState};
 
+use super::kept::{KeptBlocks, Leaving};
 use super::{Cluster, is_overtaken, region_named, wait};
 use crate::exit::Exit;
 use crate::output::{self, count};
@@ -30,7 +31,7 @@ pub struct RetireRegion {
     #[arg(long, conflicts_with = "lose_files")]
     cancel: bool,
     #[command(flatten)]
-    kept: super::disks::KeptBlocks,
+    kept: KeptBlocks,
 }
 
 impl RetireRegion {
@@ -47,10 +48,14 @@ impl RetireRegion {
             bail!(Exit::usage("run this with the --region of one that stays"));
         }
         if state != RegionState::Retired {
-            let disks = cluster.client.call_replica(GroupId::Registry, &ListDisks(region)).await?;
-            self.kept.allow_dropping(name, disks.into_iter())?;
+            let nodes = map.nodes_in(region, NodeKind::Storage).map(|(id, _)| id).collect();
+            let disks = Leaving { nodes, ..Leaving::default() };
+            let allow_dropping = || self.kept.allow_dropping(cluster, (name, region), &disks);
+            allow_dropping().await?;
             cluster.change_state(region, map.epoch, state, leaving).await?;
-            if let Err(refusal) = self.hand_over_files(cluster, region).await {
+            // The hand-over can take hours, in which the region goes on erasing.
+            let handed_over = self.hand_over_files(cluster, region).and_then(|()| allow_dropping());
+            if let Err(refusal) = handed_over.await {
                 cluster.cancel_retirement(region).await?;
                 let refusal = refusal.context(format!("{name} stays in the cluster"));
                 // All has been undone, so a check that could not be made leaves no outcome unknown.

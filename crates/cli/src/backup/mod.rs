@@ -53,7 +53,7 @@ enum Action {
         #[command(flatten)]
         format: Format,
     },
-    /// Read all of a backup, and exit with 1 if it is unfinished or damaged, or leaves a file unprotected. It needs no cluster
+    /// Read all of a backup, and exit with 1 if it is unfinished, damaged or past its time, or leaves a file unprotected. It needs no cluster
     #[command(after_help = "Example:\n  tidewater backup verify /vault/monday")]
     Verify {
         dir: PathBuf,
@@ -75,7 +75,10 @@ struct Summary<'a> {
     instant: String,
     /// Unless no region keeps erased blocks.
     good_until: Option<String>,
+    /// Those that each have all of its bytes.
     regions: Vec<&'a str>,
+    #[serde(skip)]
+    keepers: Vec<&'a str>,
     files: u64,
     snapshots: Vec<String>,
     bytes: u64,
@@ -107,7 +110,15 @@ impl Backup {
                 if damaged > 0 {
                     bail!(Exit::no(format!("the backup in {} is damaged", dir.display())));
                 }
-                format.report(&backup)
+                format.report(&backup)?;
+                match backup.manifest.plan.good_until() {
+                    Some(end) if i128::from(end.0) <= jiff::Timestamp::now().as_nanosecond() => {
+                        bail!(Exit::no(
+                            "its time has passed, so the storage nodes may have given up its blocks"
+                        ))
+                    }
+                    _ => Ok(()),
+                }
             }
             Action::Get(command) => command.run(options).await,
         }
@@ -154,7 +165,8 @@ impl Format {
         let summary = Summary {
             instant: rfc3339(plan.date),
             good_until: plan.good_until().map(rfc3339),
-            regions: plan.keepers.keys().map(|&region| plan.map.region_name(region)).collect(),
+            regions: backup.manifest.regions().map(|it| plan.map.region_name(it)).collect(),
+            keepers: plan.keepers.keys().map(|&region| plan.map.region_name(region)).collect(),
             files: backup.manifest.files,
             snapshots: plan.snapshots.iter().map(|it| it.name.to_string()).collect(),
             bytes: backup.manifest.table_bytes,
@@ -202,12 +214,16 @@ impl std::fmt::Display for Summary<'_> {
         let (snapshots, size) = (count(snapshots, "snapshot"), ByteSize(self.bytes));
         writeln!(f, "The backup of {} has {files} and {snapshots}, in {size}.", self.instant)?;
         match &self.good_until {
-            Some(end) => {
+            Some(end) if self.regions.is_empty() => {
+                let all = self.keepers.join(" and ");
                 write!(
                     f,
-                    "It is good until {end}, by the storage nodes of {}.",
-                    self.regions.join(", ")
+                    "It is good until {end}, by the storage nodes of {all} together: no one region is known to have all of it."
                 )
+            }
+            Some(end) => {
+                let each = self.regions.join(", ");
+                write!(f, "It is good until {end}, by the storage nodes of {each}.")
             }
             None => write!(f, "It holds all of their bytes itself."),
         }

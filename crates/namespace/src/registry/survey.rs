@@ -292,11 +292,13 @@ impl StorageView<'_> {
         &self,
         is_fresh: impl Fn(NodeId) -> bool,
         away: &BTreeMap<RegionId, Duration>,
+        margin: u8,
     ) -> BTreeMap<RegionId, Doubts> {
         let doubts = |region| {
             let losses = self.catalog.losses(region);
             let away_for = away.get(&region).copied().unwrap_or_default();
-            let mut volumes = self.unsound_volumes(region, &is_fresh, away_for);
+            let mut volumes = self.unsound_volumes(region, &is_fresh, away_for, margin);
+            volumes.extend(losses.incomplete.iter().filter(|_| margin > 0).map(|span| span.volume));
             volumes.extend(losses.recoverable().map(|span| span.volume));
             let doubts = Doubts {
                 volume_count: volumes.len() as u32,
@@ -314,6 +316,7 @@ impl StorageView<'_> {
         region: RegionId,
         is_fresh: impl Fn(NodeId) -> bool,
         away_for: Duration,
+        least_margin: u8,
     ) -> BTreeSet<VolumeId> {
         // Its storage nodes may have been heard for longer than its metadata nodes.
         let unheard = self.catalog.disks_in(region).map(|it| self.census.heard(it.at));
@@ -333,7 +336,7 @@ impl StorageView<'_> {
         let mut volumes: BTreeSet<_> =
             unsound.iter().flat_map(|&disk| &self.catalog.load_of(disk).volumes).copied().collect();
         let margin = |id| self.margin(id, region, |at| !unsound.contains(&at.disk));
-        volumes.retain(|&id| margin(id).is_some_and(|margin| margin < 0));
+        volumes.retain(|&id| margin(id).is_some_and(|margin| margin < least_margin.into()));
         volumes.extend(self.catalog.losses(region).suspect.keys());
         volumes
     }

@@ -2,6 +2,7 @@
 
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::backup::{ScanRecords, ScannedRecord};
+use tidewater_protocol::policy::RegionSet;
 use tidewater_protocol::{RegionId, Span};
 
 use super::{Files, RECORDS, Record};
@@ -29,9 +30,10 @@ impl Files {
                 let keeps = |region: &RegionId| {
                     keepers.get(region).is_some_and(|doubts| !doubts.cover(id, &record.layout))
                 };
-                let is_kept = self.holders_of(state, &record)?.iter().any(keeps);
+                let holders = self.holders_of(state, &record)?;
+                let kept_by = RegionSet::from_iter(holders.iter().copied().filter(keeps));
                 let layout = wants_layout.then_some(record.layout);
-                answers.push(Some(ScannedRecord { layout, is_kept }));
+                answers.push(Some(ScannedRecord { layout, is_kept: kept_by.count() > 0, kept_by }));
             }
             if answers.len() == records.len() || bytes >= PAGE_BYTES {
                 return Ok(answers);
