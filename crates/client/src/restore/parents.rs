@@ -2,8 +2,8 @@
 
 use tidewater_protocol::format::Level;
 use tidewater_protocol::permissions::{may_stand_for, widens};
-use tidewater_protocol::successors::Original;
 use tidewater_protocol::quota::{Amount, Frees, GetRoom, HISTORY_IS_SPARED};
+use tidewater_protocol::successors::Original;
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{Access, DirId, FsError, Time, Timed, XattrChange, Xattrs};
 

@@ -49,7 +49,7 @@ fn a_quota_fails_the_write_and_removing_files_gives_room_back() {
         except OSError:
             pass
         os.unlink("a/q/d/old"), write("a/q/new", bytes(500_000)), write("a/q/new", bytes(300_000))
-        assert (quota()["bytes"], quota()["history_bytes"]) == (800_000, 500_000)
+        assert (quota()["bytes"], quota()["history_bytes"]) == (1_400_000, 1_100_000)
         tidewater("quota", "purge", "/q")
         [user] = json.loads(tidewater("quota", "users", "--json"))
         assert (quota()["bytes"], user["bytes"], user["files"]) == (300_000, 300_000, 1)

@@ -9,7 +9,7 @@ from support import MIB, Case, eventually, tidewater
 class Quotas(Case):
     def used(self) -> int:
         [quota] = (it for it in json.loads(tidewater("quota", "list", "--json")) if it["path"] == f"/{self.bucket}")
-        return quota["bytes"] // MIB
+        return (quota["bytes"] - quota["history_bytes"]) // MIB
 
     def begin(self, key: str) -> dict[str, str]:
         return {**self.at(key), "UploadId": self.s3.create_multipart_upload(**self.at(key))["UploadId"]}
@@ -40,13 +40,12 @@ class Quotas(Case):
         with self.refused("QuotaExceeded"):
             self.s3.copy_object(**self.at("copy"), CopySource=self.at("d/e/big"))
         self.s3.delete_object(**self.at("d/e/big"))
-        eventually("the object is closed, and gives way", lambda: self.fits("whole", 11))
+        eventually("the object counts no more", lambda: self.fits("whole", 11))
         self.assertEqual(self.keys(), ["whole"])
 
-    def test_uploads_borrow_the_room_of_history_only_once_and_only_a_completion_purges_it(self) -> None:
+    def test_uploads_borrow_the_room_of_the_object_that_they_replace_only_once(self) -> None:
         tidewater("quota", "set", f"/{self.bucket}", "--bytes", "12MiB")
-        self.put("removed", bytes(12 * MIB))
-        self.s3.delete_object(**self.at("removed"))
+        self.put("d/big", bytes(12 * MIB))
         upload, other = self.begin("d/big"), self.begin("other")
         parts = [self.part(upload, 1, 5), self.part(upload, 2, 5)]
         for each in upload, other:
@@ -63,13 +62,13 @@ class Quotas(Case):
         for _ in range(4):
             self.part(upload, 1, 5)
 
-    def test_several_keys_are_rewritten_at_once_in_the_room_of_two_versions_each(self) -> None:
+    def test_several_keys_are_rewritten_at_once_in_the_room_of_one_version_each(self) -> None:
         def rewrite(key: str) -> None:
             for _ in range(5):
                 upload = self.begin(key)
                 self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [self.part(upload, 1, 2)]})
 
-        tidewater("quota", "set", f"/{self.bucket}", "--bytes", "13MiB")
+        tidewater("quota", "set", f"/{self.bucket}", "--bytes", "7MiB")
         with ThreadPoolExecutor(3) as pool:
             list(pool.map(rewrite, "abc"))
-        self.assertEqual(self.used(), 12)
+        self.assertEqual(self.used(), 6)
