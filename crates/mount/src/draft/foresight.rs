@@ -113,9 +113,9 @@ impl Draft {
                 table.forecast.require_room(self.bytes_to_store(work, size, 0)).await?
             }
             Some(Error(libc::EDQUOT)) if size > saved_len => {
-                let (charge, others) = (self.charge(work, size, 0), Amount::default());
+                let charge = (self.charge(work, size, 0), self.replaced_bytes(work, size, 0));
                 Quotas::of(&client)
-                    .require_room_beside((dir, name), charge, others, Vec::new)
+                    .require_room_in_place((dir, name), charge, Amount::default(), Vec::new)
                     .await?;
             }
             _ => {}

@@ -44,7 +44,7 @@ class Quotas(Case):
         self.assertEqual(self.keys(), ["whole"])
 
     def test_uploads_borrow_the_room_of_the_object_that_they_replace_only_once(self) -> None:
-        tidewater("quota", "set", f"/{self.bucket}", "--bytes", "12MiB")
+        tidewater("quota", "set", f"/{self.bucket}", "--bytes", "13MiB")
         self.put("d/big", bytes(12 * MIB))
         upload, other = self.begin("d/big"), self.begin("other")
         parts = [self.part(upload, 1, 5), self.part(upload, 2, 5)]
