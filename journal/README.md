@@ -33,6 +33,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [a-light-client](a-light-client.md): a cached route, and why a call still costs more than 12 µs
 - [write-port](write-port.md): writes by datagram, and why they saved less than we guessed
 - [write-gate](write-gate.md): a line for each user, and a publish's turn
+- [every-call-has-a-bound](every-call-has-a-bound.md): charges for memory, users at the next node, and tiny pools in the simulator
 - [writes-through-a-failover](writes-through-a-failover.md): any voter takes a write, and hedges it
 - [applying-again](applying-again.md): what a replica does for a write
 - [small-publishes](small-publishes.md): what one costs the storage nodes

@@ -1,6 +1,6 @@
 # 6029: a client stays refused after an outage that flaps
 
-**Open.** No fix has been tried.
+**Open**, until its script has been seen to pass.
 
 **Found by** a tester of the clients.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Not proved. Cluster time stands still in a stall while the client's reckoning runs on, so an abandoned request expires far in the cluster's future. The next write waits for that time (`fence_abandoned` in `client/src/abandoned.rs`), and may be abandoned in turn. Its cancellation waits for the same time, and so fences every later write.
 
-**Fix left to try.** Send a cancellation with the time that the client has seen, and read the clock anew after any `Behind`.
+**Tried.** A cancellation now carries the time that the client has seen. A scenario in the simulator with one long pause did not show the bug, with or without that.
 
 **Test.** `6029-writes-stay-refused-long-after-a-flapping-outage.py` is expected to fail.

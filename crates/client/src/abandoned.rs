@@ -115,7 +115,8 @@ impl Client {
     }
 
     async fn cancel(&self, request: Arc<Mutate>, deadline: Instant) -> Result<(), Error> {
-        let spent = Mutate { not_after: Time::ZERO, ..Mutate::clone(&request) };
+        // The request may ask to come after a time that a cluster which has stood still is far from. Its cancellation needs no order.
+        let spent = Mutate { not_after: Time::ZERO, seen: self.seen(), ..Mutate::clone(&request) };
         match self.call_once(&spent, deadline).await {
             // One that is dated so far from the cluster's time is not run either.
             Ok(_) | Err(Error::Refused(RpcError::Expired)) => {}

@@ -64,6 +64,8 @@ pub(crate) struct Shared {
     pub paths: PathCache,
     pub snapshots: SnapshotCache,
     pub abandoned: Abandoned,
+    /// When the other replicas of a set, which is known by its first node, last turned out to be cut off too.
+    pub all_cut_off: parking_lot::Mutex<Option<(tidewater_protocol::NodeId, tokio::time::Instant)>>,
     pub contents: Contents,
     pub pins: Pins,
     pub rooms: crate::quotas::KnownRooms,

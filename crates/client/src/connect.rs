@@ -103,6 +103,7 @@ impl Client {
             backoff: Default::default(),
             hedges: Default::default(),
             abandoned: Default::default(),
+            all_cut_off: Default::default(),
             paths: Default::default(),
             snapshots: Default::default(),
             pins: Default::default(),

@@ -16,11 +16,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_blocks::CodedSpan;
 use tidewater_client::contents::{self, STALL_STEP};
+use tidewater_net::{Env, Room};
 use tidewater_protocol::block::{BlockServiceError, FetchBlock, PAGE_BYTES, SpanId};
 use tidewater_protocol::fetch::{CopySpan, couriers};
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{HashMap, NodeId, RegionId, RpcError};
 use tidewater_storage::Crowds;
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::arrivals::{Arrivals, Ending};
@@ -65,9 +67,9 @@ pub struct SpanFetcher {
     pub sources: SourceQueues,
     pub arrivals: Arrivals,
     crowds: Mutex<Crowds>,
-    large_backlog_bytes: Semaphore,
-    small_backlog_bytes: Semaphore,
-    urgent_bytes: Semaphore,
+    large_backlog_bytes: Room,
+    small_backlog_bytes: Room,
+    urgent_bytes: Room,
 }
 
 pub type Trip = watch::Sender<Progress>;
@@ -85,16 +87,18 @@ pub struct Progress {
 }
 
 impl SpanFetcher {
-    pub fn new() -> SpanFetcher {
+    pub fn new(env: &Env) -> SpanFetcher {
         SpanFetcher {
             trips: Mutex::default(),
             kept: Mutex::new(TtlCache::new(KEPT_SPANS)),
             sources: SourceQueues::default(),
             arrivals: Arrivals::default(),
             crowds: Mutex::default(),
-            large_backlog_bytes: Semaphore::new(LARGE_BACKLOG_BYTES),
-            small_backlog_bytes: Semaphore::new(SMALL_BACKLOG_BYTES),
-            urgent_bytes: Semaphore::new(URGENT_BYTES),
+            large_backlog_bytes: env
+                .room("a courier's memory for large spans", LARGE_BACKLOG_BYTES),
+            small_backlog_bytes: env
+                .room("a courier's memory for small spans", SMALL_BACKLOG_BYTES),
+            urgent_bytes: env.room("a courier's memory for readers", URGENT_BYTES),
         }
     }
 
@@ -120,16 +124,19 @@ impl SpanFetcher {
     }
 
     /// Waits for room in memory for a batch.
-    pub async fn batch_turn(&self, bytes: u32) -> Option<SemaphorePermit<'_>> {
-        self.small_backlog_bytes.acquire_many(bytes).await.ok()
+    pub async fn batch_turn(&self, bytes: u32) -> OwnedSemaphorePermit {
+        self.small_backlog_bytes.take(bytes as usize).await
     }
 
     /// The same for one span that no reader waits for.
-    pub async fn backlog_turn(&self, id: SpanId) -> Option<SemaphorePermit<'_>> {
-        match id.len <= SMALL_SPAN_BYTES {
-            true => self.batch_turn(id.len).await,
-            false => self.large_backlog_bytes.acquire_many(id.len).await.ok(),
-        }
+    pub async fn backlog_turn(&self, id: SpanId) -> OwnedSemaphorePermit {
+        let room = match id.len <= SMALL_SPAN_BYTES {
+            true => &self.small_backlog_bytes,
+            false => &self.large_backlog_bytes,
+        };
+        let _first =
+            if planted::is(Bug::TakeTurnWithinTurn) { Some(room.take(1).await) } else { None };
+        room.take(id.len as usize).await
     }
 
     /// What a [`FetchBlock`] would get, if the span is in memory or on its way. It begins no trip.
@@ -142,10 +149,10 @@ impl SpanFetcher {
     }
 
     /// Waits for room in memory for a span that a reader waits for.
-    async fn urgent_turn(&self, id: SpanId) -> Option<SemaphorePermit<'_>> {
+    async fn urgent_turn(&self, id: SpanId) -> OwnedSemaphorePermit {
         tokio::select! {
             biased;
-            turn = self.urgent_bytes.acquire_many(id.len) => turn.ok(),
+            turn = self.urgent_bytes.take(id.len as usize) => turn,
             turn = self.backlog_turn(id) => turn,
         }
     }
@@ -331,17 +338,17 @@ impl Maintenance {
         trip: &Trip,
         (id, origin): (SpanId, RegionId),
         sources: &mut Sources,
-    ) -> Option<SemaphorePermit<'_>> {
+    ) -> Option<OwnedSemaphorePermit> {
         let &nearest = sources.regions.first()?;
         tokio::select! {
             biased;
             () = until_urgent(trip) => {}
-            turn = self.courier.backlog_turn(id) => return turn,
+            turn = self.courier.backlog_turn(id) => return Some(turn),
         }
         if nearest != self.region {
             sources.lender = Box::pin(self.find_lender(id, origin, || trip.receiver_count())).await;
         }
-        self.courier.urgent_turn(id).await
+        Some(self.courier.urgent_turn(id).await)
     }
 
     async fn read_and_store(

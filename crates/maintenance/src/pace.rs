@@ -16,10 +16,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_net::{Env, Room};
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::{ClusterMap, DiskId, NodeKind, RegionId};
 use tidewater_storage::{Storage, disk_time};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// How many bytes of spans may be mended at once for each disk. A longer span goes alone. More would only lengthen
@@ -61,20 +61,25 @@ pub struct Throttle {
     asked_until: Mutex<Instant>,
     storage: Arc<Storage>,
     disks_spin: AtomicBool,
-    memory: Semaphore,
-    yielding: Mutex<BTreeMap<DiskId, Arc<Semaphore>>>,
+    env: Env,
+    memory: Room,
+    yielding: Mutex<BTreeMap<DiskId, Room>>,
     /// How many calls users have made, and when that count last rose.
     users: Mutex<(u64, Option<Instant>)>,
 }
 
 impl Throttle {
-    pub fn new(storage: Arc<Storage>) -> Throttle {
+    pub fn new(env: &Env, storage: Arc<Storage>) -> Throttle {
         let disks = storage.disks().len();
         Throttle {
             storage,
             asked_until: Mutex::new(Instant::now()),
             disks_spin: false.into(),
-            memory: Semaphore::new(MEMORY_BYTES as usize * disks.clamp(1, MAX_MEMORIES)),
+            env: env.clone(),
+            memory: env.room(
+                "the memory of repairs",
+                MEMORY_BYTES as usize * disks.clamp(1, MAX_MEMORIES),
+            ),
             yielding: Mutex::default(),
             users: Mutex::default(),
         }
@@ -110,7 +115,7 @@ impl Throttle {
 
     /// Runs `work` on a span when there is memory for it, whatever the users are doing.
     pub async fn at_once<T>(&self, span: SpanId, work: impl Future<Output = T>) -> T {
-        let _memory = self.memory.acquire_many(span.len.min(MEMORY_BYTES)).await;
+        let _memory = self.memory.take(span.len.min(MEMORY_BYTES) as usize).await;
         work.await
     }
 
@@ -121,9 +126,9 @@ impl Throttle {
         span: SpanId,
         work: impl Future<Output = T>,
     ) -> T {
-        let new = || Arc::new(Semaphore::new(YIELDING_BYTES as usize));
+        let new = || self.env.room("a disk's work behind its users", YIELDING_BYTES as usize);
         let allowance = self.yielding.lock().entry(disk).or_insert_with(new).clone();
-        let turn = allowance.acquire_many(span.len.clamp(MIN_COST_BYTES, YIELDING_BYTES)).await;
+        let turn = allowance.take(span.len.max(MIN_COST_BYTES) as usize).await;
         if !self.has_users() {
             drop(turn);
             return self.at_once(span, work).await;

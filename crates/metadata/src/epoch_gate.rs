@@ -13,10 +13,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_consensus::Clock;
-use tidewater_net::{Context, Gate, Stamp};
+use tidewater_net::{Context, Gate, Stamp, name_cause};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{
-    Method, NodeId, NodeKind, PrimaryEpoch, RegionState, Role, RpcError, Time,
+    Bound, Method, NodeId, NodeKind, PrimaryEpoch, RegionState, Role, RpcError, Time,
 };
 
 use crate::node::Node;
@@ -82,10 +83,11 @@ impl Gate for EpochGate {
     }
 }
 
-/// Makes a call, with the clock if it is between two metadata nodes of the primary.
+/// Makes a call of `method`, with the clock if it is between two metadata nodes of the primary, and with the user who has caused it.
 pub async fn call<R, F: Future<Output = Result<(R, Bytes), RpcError>>>(
     node: &Node,
     to: NodeId,
+    method: Method,
     send_with: impl FnOnce(Bytes) -> F,
 ) -> Result<R, RpcError> {
     let is_peer = |id| {
@@ -97,11 +99,20 @@ pub async fn call<R, F: Future<Output = Result<(R, Bytes), RpcError>>>(
     };
     let has_clock = node.is_primary() && is_peer(to) && !planted::is(Bug::CallWithoutClock);
     let payload = if has_clock { stamp(node.host.clock()) } else { Bytes::new() };
+    let payload = if names_cause(node, to, method) { name_cause(payload) } else { payload };
     let (reply, payload) = send_with(payload).await?;
     if has_clock {
         observe(node.host.clock(), &payload);
     }
     Ok(reply)
+}
+
+/// A write names its user itself. A node of release 0.3.0 would not find the clock before a user's name.
+fn names_cause(node: &Node, to: NodeId, method: Method) -> bool {
+    let map = node.map.read();
+    !matches!(method.bound(), Bound::Write | Bound::Control)
+        && map.level >= Level(3)
+        && map.nodes.get(&to).is_some_and(|it| it.kind == NodeKind::Meta)
 }
 
 fn stamp(clock: &Clock) -> Bytes {

@@ -18,8 +18,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
 use tidewater_kv::{KvError, Miss};
-use tidewater_net::Env;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tidewater_net::{Env, Room};
+use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 use tokio::time::{Instant, timeout};
 
 /// How many reads wait for the disk at once.
@@ -45,7 +45,7 @@ const MEAN_OF_FETCHES: u64 = 32;
 
 pub struct Fetcher {
     env: Env,
-    room: Arc<Semaphore>,
+    room: Room,
     queue: Mutex<Queue>,
     /// How long a miss has lately taken. Runners may lose each other's updates.
     mean_ns: AtomicU64,
@@ -103,14 +103,14 @@ impl BatchReceipt {
 
 impl Fetcher {
     pub fn new(env: Env, fault: watch::Sender<Option<KvError>>) -> Arc<Fetcher> {
-        let room = Arc::new(Semaphore::new(MAX_ADMITTED));
+        let room = env.room("the reads that fetch", MAX_ADMITTED);
         Arc::new(Fetcher { env, room, queue: Mutex::default(), mean_ns: 0.into(), fault })
     }
 
     /// Nothing if the disk has too much to do.
     pub async fn admit(&self) -> Option<Admission> {
-        let room = timeout(ADMISSION_TIMEOUT, self.room.clone().acquire_owned()).await.ok()?;
-        Some(Admission { room: Arc::new(room.expect("it is never closed")) })
+        let room = timeout(ADMISSION_TIMEOUT, self.room.take(1)).await.ok()?;
+        Some(Admission { room: Arc::new(room) })
     }
 
     /// Brings what was missed into the cache, and returns whether it could.
@@ -124,7 +124,7 @@ impl Fetcher {
 
     /// Not while the disk is slow or has a queue. Reads must then wait to be admitted one by one.
     pub fn takes_batches(&self) -> bool {
-        self.mean() <= MAX_BATCHED_FETCH && self.room.available_permits() >= MAX_ADMITTED / 2
+        self.mean() <= MAX_BATCHED_FETCH && self.room.is_half_free()
     }
 
     fn mean(&self) -> Duration {
@@ -132,7 +132,7 @@ impl Fetcher {
     }
 
     pub fn begin_batch(&self) -> Option<MissBatch> {
-        let room = self.takes_batches().then(|| self.room.clone().try_acquire_owned())?.ok()?;
+        let room = self.takes_batches().then(|| self.room.try_take(1))??;
         let admission = Admission { room: Arc::new(room) };
         let capacity =
             (BATCH_TIME.div_duration_f32(self.mean()) as usize).clamp(1, MAX_BATCH_MISSES);

@@ -106,6 +106,10 @@ use tidewater_protocol::{ClusterMap, NodeId};
 
 use node::Node;
 
+/// The memory for clients' open calls grows with the cache, but is never less than this. One user has half of it, and the longest
+/// call that a user may make is charged 40 MiB.
+const MIN_CALL_BYTES: usize = 96 << 20;
+
 /// The settings of one metadata node.
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -164,6 +168,7 @@ impl MetadataServer {
         let inherited = node.inherit_open_files(&*store)?;
 
         let mut router = Router::new();
+        router.hold_at_most(env, MIN_CALL_BYTES.max(config.limits.cache_bytes as usize / 2));
         node.traffic.get_or_init(|| router.traffic());
         router.guard(epoch_gate::EpochGate::new(&node));
         router.announce(node.news.subscribe());

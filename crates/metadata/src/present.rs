@@ -8,11 +8,12 @@
 use std::sync::Arc;
 
 use futures::future::{join3, try_join, try_join_all};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::{CatchUp, Instant};
 use tidewater_protocol::read::When;
-use tidewater_protocol::{GroupId, RpcError, Time, call};
+use tidewater_protocol::{GroupId, NodeId, RpcError, Time, call};
 
 use crate::node::{Node, within};
 use crate::reads::TIMEOUT;
@@ -27,11 +28,13 @@ pub struct TimeQuestions {
     present: SharedQuestion<Result<Time, RpcError>>,
     /// The time of the coordinator's last decision.
     decisions: SharedQuestion<Result<Time, RpcError>>,
+    /// The voter that has failed the last question from this region.
+    failed_voter: Mutex<Option<NodeId>>,
 }
 
 /// Runs for as long as the node does.
 pub async fn ask_for_callers(node: Arc<Node>) {
-    let TimeQuestions { highest, present, decisions } = &node.time_questions;
+    let TimeQuestions { highest, present, decisions, .. } = &node.time_questions;
     join3(
         highest.serve(|| node.ask_every_set()),
         present.serve(|| node.ask_for_present()),
@@ -115,8 +118,28 @@ impl Node {
     async fn ask_for_present(&self) -> Result<Time, RpcError> {
         match self.is_primary() {
             true => Ok(try_join(self.newest_time(), self.require_no_successor()).await?.0),
-            false => self.call_any(&self.map().sets(self.primary).concat(), &CatchUp).await,
+            false => self.ask_a_voter().await,
         }
+    }
+
+    /// A voter that fails has tried every node of every set, so its failure is the caller's. The next question goes to another.
+    async fn ask_a_voter(&self) -> Result<Time, RpcError> {
+        let (mut voters, failed) =
+            (self.map().sets(self.primary).concat(), &self.time_questions.failed_voter);
+        let last = failed.lock().take().filter(|_| voters.len() > 1);
+        voters.retain(|&it| Some(it) != last);
+        while !voters.is_empty() {
+            let voter = voters.swap_remove(self.env.random() as usize % voters.len());
+            match self.call_node(voter, &CatchUp).await {
+                Ok(time) => return Ok(time),
+                Err(RpcError::Behind | RpcError::Busy) => {
+                    *failed.lock() = Some(voter);
+                    break;
+                }
+                Err(_) => {}
+            }
+        }
+        Err(RpcError::Behind)
     }
 
     /// A time no earlier than that of anything that has been answered, which all shards will soon
@@ -168,9 +191,11 @@ impl Node {
 
     async fn log_time(
         self: Arc<Self>,
-        _: Context,
+        context: Context,
         LogTime(groups): LogTime,
     ) -> Result<Time, RpcError> {
+        let _charge = context
+            .charge(groups.len() * size_of_val(&self.confirmed_time(GroupId::Coordinator)))?;
         let times = try_join_all(groups.iter().map(|&group| self.confirmed_time(group)));
         Ok(within(TIMEOUT, RpcError::Behind, times).await?.into_iter().max().unwrap_or_default())
     }

@@ -111,7 +111,9 @@ impl Node {
                 () = deposed() => {}
             }
         };
-        let reply = pin!(crate::epoch_gate::call(self, node, |clock| peer.call_with(call, clock)));
+        let reply = pin!(
+            crate::epoch_gate::call(self, node, C::METHOD, |clock| peer.call_with(call, clock))
+        );
         lost_if(reply, limit.min(MAX_SILENCE).saturating_sub(peer.silence()), given_up).await
     }
 
@@ -121,7 +123,8 @@ impl Node {
         known.unwrap_or_else(|| self.voter_after(group, self.id))
     }
 
-    /// Sends `call`, which changes nothing, to one of `nodes` after another until one answers.
+    /// Sends `call`, which changes nothing, to one of `nodes` after another until one answers. A node that is busy has answered:
+    /// only the client tries again then, since each layer that did would multiply the load.
     pub async fn call_any<C: Call>(
         &self,
         nodes: &[NodeId],
@@ -130,8 +133,8 @@ impl Node {
         let first = nodes.iter().position(|&node| node == self.id);
         let first = first.unwrap_or_else(|| self.env.random() as usize % nodes.len().max(1));
         for &node in nodes.iter().cycle().skip(first).take(nodes.len()) {
-            if let Ok(reply) = self.call_node(node, call).await {
-                return Ok(reply);
+            if let answer @ (Ok(_) | Err(RpcError::Busy)) = self.call_node(node, call).await {
+                return answer;
             }
         }
         Err(RpcError::Behind)
@@ -154,7 +157,12 @@ impl Node {
     pub async fn call_node<C: Call>(&self, node: NodeId, call: &C) -> Result<C::Reply, RpcError> {
         let peer = self.peer(node)?;
         let send = |clock| peer.call_with(call, clock);
-        unless_silent(&peer, MAX_SILENCE, pin!(crate::epoch_gate::call(self, node, send))).await
+        unless_silent(
+            &peer,
+            MAX_SILENCE,
+            pin!(crate::epoch_gate::call(self, node, C::METHOD, send)),
+        )
+        .await
     }
 
     /// The same, for a node that need not be in the map. It carries no clock, so no log entry may follow from it.

@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_consensus::{MAX_COMMAND_BYTES, RoleState, Seats};
 use tidewater_namespace::coordinator::{Command, Driver, Output, Reply, Txn};
+use tidewater_net::Env;
 use tidewater_protocol::write::{Mutation, Op, RequestId};
 use tidewater_protocol::{DirId, GroupId, HashMap, RpcError, codec};
 use tokio::sync::{Mutex, Notify, mpsc, oneshot};
@@ -50,14 +51,12 @@ pub struct Requests {
     end_of_leadership: Notify,
 }
 
-impl Default for Requests {
-    fn default() -> Requests {
-        let (sender, receiver) = mpsc::channel(MAX_QUEUED);
+impl Requests {
+    pub fn new(env: &Env) -> Requests {
+        let (sender, receiver) = mpsc::channel(env.tight_limit().unwrap_or(MAX_QUEUED));
         Requests { sender, receiver: Mutex::new(receiver), end_of_leadership: Notify::new() }
     }
-}
 
-impl Requests {
     /// Has a new driver take the place of this node's, if it has one.
     pub fn end_leadership(&self) {
         self.end_of_leadership.notify_one();
@@ -173,7 +172,8 @@ struct CoordinatorLeader<'a> {
 }
 
 impl<'a> CoordinatorLeader<'a> {
-    fn new(node: &'a Node, driver: Driver) -> CoordinatorLeader<'a> {
+    fn new(node: &'a Node, mut driver: Driver) -> CoordinatorLeader<'a> {
+        node.env.tight_limit().into_iter().for_each(|limit| driver.keep_open_at_most(limit));
         let (window, arrived, waiters) = Default::default();
         CoordinatorLeader {
             node,

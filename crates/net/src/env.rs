@@ -13,7 +13,7 @@ use tidewater_protocol::{Date, PrimaryEpoch};
 use tokio::sync::oneshot;
 
 use crate::tls::{Notary, Pools, RealPlatform};
-use crate::{ClusterFile, ConfigError, JobTimes, Platform, Pool, Revocations};
+use crate::{ClusterFile, ConfigError, Gauges, JobTimes, Platform, Pool, Revocations};
 
 /// The threads that serve calls have stalled once they have got through nothing for so many looks, this far apart. That is
 /// about when clients leave a silent node.
@@ -29,6 +29,7 @@ pub struct Env {
     revocations: Arc<Revocations>,
     epoch: Arc<AtomicU16>,
     release: Arc<Release>,
+    gauges: Option<Arc<Gauges>>,
 }
 
 impl Env {
@@ -41,6 +42,7 @@ impl Env {
             revocations: Arc::default(),
             epoch: Arc::default(),
             release: Release::own().into(),
+            gauges: None,
         }
     }
 
@@ -67,6 +69,7 @@ impl Env {
             revocations,
             epoch: Arc::default(),
             release: Release::own().into(),
+            gauges: None,
         })
     }
 
@@ -103,6 +106,15 @@ impl Env {
     /// Whether such a stall is under way.
     pub(crate) fn have_calls_stalled(&self) -> bool {
         self.have_calls_stalled.load(Ordering::Relaxed)
+    }
+
+    /// The same machine, for a simulated process whose [rooms](Env::room) are small and are looked into.
+    pub fn with_gauges(self, gauges: Option<Arc<Gauges>>) -> Env {
+        Env { gauges, ..self }
+    }
+
+    pub(crate) fn gauges(&self) -> Option<&Gauges> {
+        self.gauges.as_deref()
     }
 
     /// The build that this process runs.

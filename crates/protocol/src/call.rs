@@ -1,4 +1,4 @@
-//! Every call there is, and who may make it.
+//! Every call there is, and who may make it. Each also needs its place among the [bounds](crate::Bound).
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -340,19 +340,6 @@ methods! {
 }
 
 impl Method {
-    /// Whether a user may make this call, and its reply can be a thousand times as long.
-    pub fn is_costly(self) -> bool {
-        use Method::*;
-        let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout | GetExtents);
-        is_listing
-            || matches!(self, ListSnapshots | ReadSnapshot | GetSlice | IsSliceReplicated)
-            || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
-            || matches!(self, LookForLost | ListQuotas | ListOwners | ListChanges)
-            || matches!(self, GetPolicies | ListPolicies | FindCopies)
-            || matches!(self, GetTailAt | Pin | FindMetadata | ListUnfinished)
-            || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
-    }
-
     /// Whether this call may be sent as a datagram. It changes nothing, so it may run twice, and it is answered promptly.
     pub fn may_go_by_datagram(self) -> bool {
         use Method::*;

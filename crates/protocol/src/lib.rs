@@ -20,6 +20,7 @@
 mod access;
 pub mod backup;
 pub mod block;
+mod bound;
 pub mod busiest;
 pub mod by_path;
 pub mod calendar;
@@ -76,6 +77,7 @@ pub mod write;
 mod xattrs;
 
 pub use access::{Access, User};
+pub use bound::Bound;
 pub use call::{Call, FORWARD, Method};
 pub use date::{Date, DateOffset};
 pub use descent::Descent;

@@ -30,6 +30,12 @@ pub enum Bug {
     ConfirmBeforeNewPath,
     /// A directory stays in the flat index although one of its rows is written.
     KeepChangedDirectory,
+    /// A write that fails keeps its place at the gate.
+    KeepPassOfFailedWrite,
+    /// A client goes on giving up an upload, whatever it is answered.
+    GiveUpWithoutEnd,
+    /// A courier that has its turn waits for a second one.
+    TakeTurnWithinTurn,
     /// A repeated request is run again.
     ForgetOutcomes,
     /// A read does not wait for the intent on its name.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_blocks::{Block, Disk};
-use tidewater_net::{Env, JobTimes};
+use tidewater_net::{Env, JobTimes, Room};
 use tidewater_protocol::block::{BlockServiceError, MAX_BATCH_BLOCKS, MAX_BATCH_BYTES};
 use tidewater_protocol::volume::Epoch;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{Instant, timeout};
 
 use crate::Urgency;
@@ -35,7 +35,7 @@ pub(crate) struct Batches {
     env: Env,
     disk: Arc<Disk>,
     /// Of users, and of nodes.
-    turns: [Arc<Semaphore>; 2],
+    turns: [Room; 2],
     queues: Arc<Mutex<Queues>>,
     times: JobTimes,
     slow_until: Mutex<Option<Instant>>,
@@ -51,7 +51,7 @@ struct Queues {
 
 impl Batches {
     pub fn new(env: &Env, disk: Arc<Disk>) -> Batches {
-        let turns = [(); 2].map(|()| Arc::new(Semaphore::new(MAX_QUEUED_CALLS)));
+        let turns = [(); 2].map(|()| env.room("a disk's queue of writes", MAX_QUEUED_CALLS));
         Batches {
             env: env.clone(),
             disk,
@@ -74,7 +74,7 @@ impl Batches {
     ) -> Vec<Result<(), BlockServiceError>> {
         let (queue, count) = (usize::from(urgency != Urgency::Write), blocks.len());
         let written = async {
-            let _turn = self.turns[queue].clone().acquire_owned().await.ok()?;
+            let _turn = self.turns[queue].take(1).await;
             let (caller, outcomes) = oneshot::channel();
             if self.queues.lock().push(queue, Write { blocks, caller, _turn }) {
                 let (disk, queues) = (self.disk.clone(), self.queues.clone());

@@ -14,11 +14,11 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_blocks::{Disk, FileSystem, LocalDirectory, OpenError, Usage};
 use tidewater_net::Env;
+use tidewater_net::Room;
 use tidewater_protocol::block::{BlockId, BlockServiceError};
 use tidewater_protocol::format::Level;
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::{ClusterId, DiskId, RegionId, Time, VolumeId};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::arm::Arm;
@@ -130,7 +130,7 @@ pub(crate) struct Drive {
     pub batches: Batches,
     pub arm: Arm,
     probes: Probes,
-    turns: [Arc<Semaphore>; 4],
+    turns: [Room; 4],
 }
 
 impl Storage {
@@ -208,7 +208,7 @@ impl Storage {
         if disk.tick_period().is_some() {
             self.env.spawn(crate::kept::count_uptime(self.env.clone(), Arc::downgrade(&disk)));
         }
-        let turns = Urgency::TURNS.map(|turns| Arc::new(Semaphore::new(turns)));
+        let turns = Urgency::TURNS.map(|turns| self.env.room("a disk's turns", turns));
         let batches = Batches::new(&self.env, disk.clone());
         let is_new = self.drives[slot].set(Drive {
             disk,
@@ -244,7 +244,7 @@ impl Storage {
         let Drive { disk, turns, arm, .. } = self.drive(disk, urgency)?;
         let _user = matches!(urgency, Urgency::Read | Urgency::Write).then(|| arm.wanted());
         let run = async {
-            let turn = turns[urgency as usize].clone().acquire_owned().await;
+            let turn = turns[urgency as usize].take(1).await;
             let disk = disk.clone();
             // The turn goes with the work, which runs on even if nobody waits for it any more.
             let work = move || {

@@ -77,11 +77,17 @@ pub const FIRST_SLOW_DISK: u64 = 9_000_000_000;
 /// From this seed on, operators move the primary region during the faults.
 pub const FIRST_MOVING: u64 = 10_000_000_000;
 
+/// From this seed on, most pools, gates and queues hold one or two items, and all work must end after the faults.
+pub const FIRST_CRAMPED: u64 = 11_000_000_000;
+
 /// How long a call may take while one node is in trouble, with all of its requests.
 const SERVED_WITHIN: Duration = Duration::from_secs(10);
 
 /// Runs one seed.
 pub fn run(seed: u64, detail: Detail) -> Report {
+    if seed >= FIRST_CRAMPED {
+        return World::run(seed, detail, run_cramped);
+    }
     if seed >= FIRST_MOVING {
         return World::run(seed, detail, run_moves);
     }
@@ -166,6 +172,25 @@ async fn run_moves(world: World) -> Result<(), Violation> {
         cluster.until_regions_keep_up().await
     };
     plan.load.during(&cluster, events).await?;
+    cluster.verify().await
+}
+
+async fn run_cramped(world: World) -> Result<(), Violation> {
+    world.cramp();
+    let mut plan = Plan::draw(&world);
+    if world.chance(0.3) {
+        plan.add_storage(&world);
+    }
+    world.note(format_args!("{} faults of {:?}", plan.fault_count, plan.faults));
+    let cluster = Cluster::found(world, plan.shape).await?;
+    let nemesis = Nemesis::new(&cluster);
+    let faults = async {
+        nemesis.rage(&plan.faults, plan.fault_count, STORM).await?;
+        cluster.until_regions_keep_up().await
+    };
+    plan.load.during(&cluster, faults).await?;
+    audit::until_quiet(&cluster).await?;
+    audit::until_pools_are_whole(&cluster).await?;
     cluster.verify().await
 }
 

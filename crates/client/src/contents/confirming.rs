@@ -252,7 +252,7 @@ impl Client {
         disks: Vec<DiskAt>,
     ) -> Result<Option<Placed>> {
         let (contents, len) = (&self.shared.contents, span.len as usize);
-        let _room = contents.uploading.acquire_many(span.len).await;
+        let _room = contents.uploading.take(len).await;
         let Ok(stretches) = contents.io.read_span(&self.map(), &disks, span, 0..len).await else {
             return Ok(None);
         };

@@ -32,8 +32,7 @@ mod volumes;
 
 use std::sync::{Arc, OnceLock};
 
-use tidewater_net::{Env, Peers};
-use tokio::sync::Semaphore;
+use tidewater_net::{Env, Peers, Room};
 
 pub use block_io::{BlockError, BlockIo};
 pub(crate) use body::Body;
@@ -60,7 +59,7 @@ pub(crate) struct Contents {
     relay: Arc<relay::Relay>,
     volumes: volumes::Volumes,
     open: open_volumes::Open,
-    uploading: Arc<Semaphore>,
+    uploading: Room,
     discards: Discards,
     disk_cache: OnceLock<DiskCache>,
     pub prefetches: Arc<prefetch::Prefetches>,
@@ -69,14 +68,14 @@ pub(crate) struct Contents {
 impl Contents {
     pub fn new(env: Env, peers: Peers) -> Contents {
         Contents {
-            io: BlockIo::new(env, peers),
+            io: BlockIo::new(env.clone(), peers),
             relay: Arc::default(),
             volumes: Default::default(),
             open: Default::default(),
-            uploading: Arc::new(Semaphore::new(MAX_UPLOADING_BYTES)),
-            discards: Discards::new(),
+            uploading: env.room("the memory of uploads", MAX_UPLOADING_BYTES),
+            discards: Discards::new(&env),
             disk_cache: OnceLock::new(),
-            prefetches: prefetch::Prefetches::new(),
+            prefetches: prefetch::Prefetches::new(&env),
         }
     }
 }

@@ -12,9 +12,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
-use tidewater_net::Task;
+use tidewater_net::{Env, Room, Task};
 use tidewater_protocol::FileId;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::read_ahead::{Credit, MAX_AHEAD_BYTES, RUN_SLACK_BYTES, ReadAhead, RunId};
@@ -33,7 +33,7 @@ pub(crate) type Text = (FileId, Option<(FileId, u64)>);
 
 /// What is read ahead for all the files of one client.
 pub(crate) struct Prefetches {
-    memory: Arc<Semaphore>,
+    memory: Room,
     /// Each run that holds memory has a clone, and gets an equal share.
     holders: Arc<()>,
     credit: Mutex<Credit>,
@@ -74,9 +74,9 @@ struct Fetch {
 type Fetching = Shared<Task<Result<Vec<Bytes>>>>;
 
 impl Prefetches {
-    pub fn new() -> Arc<Prefetches> {
+    pub fn new(env: &Env) -> Arc<Prefetches> {
         let (holders, credit, files, swept_at) = Default::default();
-        let memory = Arc::new(Semaphore::new(MEMORY_BYTES));
+        let memory = env.room("the memory of read-ahead", MEMORY_BYTES);
         Arc::new(Prefetches { memory, holders, credit, files, swept_at })
     }
 
@@ -170,7 +170,7 @@ impl Prefetch {
     /// Nothing if the client has no memory for it.
     fn begin(&self, source: &Arc<Source>, range: Range<u64>) -> Option<Fetch> {
         let unread_bytes = range.end - range.start;
-        let _memory = self.all.memory.clone().try_acquire_many_owned(unread_bytes as u32).ok()?;
+        let _memory = self.all.memory.try_take(unread_bytes as usize)?;
         let (own, wanted) = (source.clone(), range.clone());
         let fetch = async move {
             let mut stretches = Vec::new();

@@ -12,7 +12,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_net::{Env, Room};
 use tidewater_protocol::block::{SpanId, WriteKey};
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::upkeep::{GiveUp, Task};
 use tidewater_protocol::{FileId, FsError, NumberedSpan};
 use tokio::sync::{Semaphore, watch};
@@ -90,14 +92,15 @@ impl Drop for Tenure {
 #[derive(Clone)]
 pub struct Discards {
     places: Arc<Semaphore>,
-    repeats: Arc<Semaphore>,
+    repeats: Room,
     /// Each first attempt holds a receiver.
     first_attempts: watch::Sender<()>,
 }
 
 impl Discards {
-    pub(super) fn new() -> Discards {
-        let [places, repeats] = [MAX_WAITING, PARALLEL_REPEATS].map(Semaphore::new).map(Arc::new);
+    pub(super) fn new(env: &Env) -> Discards {
+        let places = Arc::new(Semaphore::new(MAX_WAITING));
+        let repeats = env.room("the uploads that are given up again", PARALLEL_REPEATS);
         Discards { places, repeats, first_attempts: watch::Sender::new(()) }
     }
 
@@ -121,7 +124,7 @@ impl Discards {
             }
             drop(first_attempt);
             sleep(pause).await;
-            let _turn = repeats.acquire().await;
+            let _turn = repeats.take(1).await;
             while must_repeat(&client, &call).await {
                 pause = LAST_PAUSE.min(pause * 2);
                 sleep(pause).await;
@@ -139,8 +142,9 @@ async fn must_repeat(client: &Client, call: &GiveUp) -> bool {
 
 /// A home that declines may hold an intent of a refused save, for a moment. Any other reason lasts, and leaves the spans to the sweep.
 async fn give_up(client: &Client, call: &GiveUp) -> Result<()> {
-    for _ in 0..TRIES_AT_AN_INTENT {
-        if client.call_leader(call.file.home().into(), call).await? {
+    let is_endless = planted::is(Bug::GiveUpWithoutEnd);
+    for _ in 0..if is_endless { u32::MAX } else { TRIES_AT_AN_INTENT } {
+        if client.call_leader(call.file.home().into(), call).await? && !is_endless {
             break;
         }
         sleep(FIRST_PAUSE / TRIES_AT_AN_INTENT).await;

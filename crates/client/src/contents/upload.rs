@@ -249,7 +249,7 @@ impl Upload {
         self.record_finished()?;
         self.wait_for_all_but(self.window - 1).await?;
         let (client, attempts) = (self.client.clone(), self.tenure.attempts.clone());
-        let room = client.shared.contents.uploading.clone().acquire_many_owned(len as u32).await;
+        let room = client.shared.contents.uploading.take(len).await;
         self.storing.push_back(self.client.env().spawn_owned(async move {
             let (_room, began) = (room, Instant::now());
             let placed = client.store_span(&attempts, number as u32, stretches, len).await;

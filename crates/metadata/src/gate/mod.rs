@@ -1,4 +1,4 @@
-//! Admission control for clients' writes, at the first node that they reach.
+//! Admission control for clients' writes, at the first node that they reach, and at their leader if that is another.
 //!
 //! Without it a flood fills every queue on the way to the log. Each write then outlives its request and is sent again, and
 //! the cluster logs nothing but refusals. By Little's law, a node that keeps no more writes open than it finishes in one
@@ -15,7 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_net::{Context, Returns, Router};
+use tidewater_net::{Context, Env, Gauge, Line, Returns, Router};
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::write::{AwaitTurn, Mutate, Op};
 use tidewater_protocol::{GroupId, HashMap, RpcError, Time};
 use tokio::sync::oneshot;
@@ -63,8 +64,8 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 
 async fn await_turn(node: Arc<Node>, context: Context, call: AwaitTurn) -> Result<(), RpcError> {
     authorize(&context, &call.user)?;
-    let write =
-        Entrant { uid: call.user.uid, since: call.since, cost: SAVE_COST, patience: MAX_WAIT };
+    let (uid, since, caller) = (call.user.uid, call.since, context.line);
+    let write = Entrant { uid, since, cost: SAVE_COST, patience: MAX_WAIT, caller };
     let pass = node.gate.admit(write, node.regions.least_round_trip()).await?;
     // Otherwise all the publishes in line would be let through by the room for one.
     node.env.spawn(async move {
@@ -75,18 +76,18 @@ async fn await_turn(node: Arc<Node>, context: Context, call: AwaitTurn) -> Resul
 }
 
 /// What the gate needs to know of a write.
-#[derive(Clone, Copy)]
 pub struct Entrant {
     uid: u32,
     /// By its client's word, which only orders the line of its own user.
     since: Time,
     cost: u32,
     patience: Duration,
+    caller: Line,
 }
 
 impl Entrant {
     /// Nothing for the upkeep of a lease, which never waits.
-    pub fn of(request: &Mutate, group: GroupId, now: Time) -> Option<Entrant> {
+    pub fn of(request: &Mutate, caller: &Line, group: GroupId, now: Time) -> Option<Entrant> {
         let cost = match request.op {
             Op::Renew(_) | Op::Release(_) => return None,
             _ if group == GroupId::Coordinator => TRANSACTION_COST,
@@ -97,12 +98,17 @@ impl Entrant {
             Duration::ZERO => WAIT_OF_LATE_REPEAT,
             left => (left.saturating_sub(TIME_TO_FINISH) / 2).min(MAX_WAIT),
         };
-        Some(Entrant { uid: request.user.uid, since: request.id.first_sent, cost, patience })
+        let (uid, since) = (request.user.uid, request.id.first_sent);
+        Some(Entrant { uid, since, cost, patience, caller: caller.clone() })
     }
 }
 
 #[derive(Clone)]
-pub struct WriteGate(Arc<Mutex<State>>);
+pub struct WriteGate(Arc<Shared>);
+
+struct Shared {
+    state: Mutex<State>,
+}
 
 type Verdict = Result<Pass, RpcError>;
 
@@ -111,6 +117,7 @@ struct State {
     period_length: Duration,
     period_ends: Instant,
     limit: Option<usize>,
+    max_limit: usize,
     open: usize,
     /// No count is zero.
     open_by_uid: HashMap<u32, usize>,
@@ -123,7 +130,7 @@ struct State {
     finished_earlier: usize,
     /// See [`FADING_PARTS`].
     most_finished: usize,
-    lines: Lines<oneshot::Sender<Verdict>>,
+    lines: Lines<(oneshot::Sender<Verdict>, Line)>,
     /// How many writes have joined a line, in all.
     joined: u64,
     returns: Returns,
@@ -149,9 +156,22 @@ enum Entry {
     InLine(Place, oneshot::Receiver<Verdict>),
 }
 
-impl Default for WriteGate {
-    fn default() -> WriteGate {
-        WriteGate(Arc::new(Mutex::new(State {
+impl Gauge for Shared {
+    fn is_whole(&self) -> bool {
+        self.state.lock().open == 0
+    }
+}
+
+impl WriteGate {
+    pub fn new(env: &Env, name: &'static str) -> WriteGate {
+        let gate = WriteGate::holding(env.tight_limit().unwrap_or(usize::MAX));
+        env.watch(name, &gate.0);
+        gate
+    }
+
+    fn holding(max_limit: usize) -> WriteGate {
+        let state = Mutex::new(State {
+            max_limit,
             period: 0,
             period_length: PERIOD,
             period_ends: Instant::now(),
@@ -166,21 +186,20 @@ impl Default for WriteGate {
             lines: Lines::default(),
             joined: 0,
             returns: Returns::new(PAUSES),
-        })))
+        });
+        WriteGate(Arc::new(Shared { state }))
     }
-}
 
-impl WriteGate {
     /// Waits for the write's turn, unless it is deferred.
     pub async fn admit(&self, write: Entrant, round_trip: Duration) -> Verdict {
-        let (place, mut verdict) = match self.enter(write, PERIOD + round_trip, Instant::now()) {
+        let (place, mut verdict) = match self.enter(&write, PERIOD + round_trip, Instant::now()) {
             Entry::Admitted(pass) => return Ok(pass),
             Entry::InLine(place, verdict) => (place, verdict),
         };
         if let Ok(Ok(verdict)) = Box::pin(timeout(write.patience, &mut verdict)).await {
             return verdict;
         }
-        let mut state = self.0.lock();
+        let mut state = self.0.state.lock();
         state.lines.remove(write.uid, place);
         let deferral = state.defer(write.uid, Instant::now());
         // A pass may have been sent just now, and dropping that takes the lock.
@@ -188,9 +207,9 @@ impl WriteGate {
         Err(deferral)
     }
 
-    fn enter(&self, write: Entrant, period: Duration, now: Instant) -> Entry {
-        let Entrant { uid, since, cost, .. } = write;
-        let mut state = self.0.lock();
+    fn enter(&self, write: &Entrant, period: Duration, now: Instant) -> Entry {
+        let Entrant { uid, since, cost, .. } = *write;
+        let mut state = self.0.state.lock();
         if now >= state.period_ends {
             state.begin_period(period, now);
         }
@@ -201,7 +220,8 @@ impl WriteGate {
             let ((waiter, verdict), place) = (oneshot::channel(), (since, state.joined));
             // About half a period's worth.
             let max_len = state.limit() / 2;
-            if let Some(youngest) = state.lines.push(uid, place, cost, waiter, max_len) {
+            let waiter = (waiter, write.caller.clone());
+            if let Some((youngest, _)) = state.lines.push(uid, place, cost, waiter, max_len) {
                 drop(youngest.send(Err(state.defer(uid, now))));
             }
             Entry::InLine(place, verdict)
@@ -220,9 +240,10 @@ impl WriteGate {
     fn fill(&self, mut state: parking_lot::MutexGuard<State>) {
         let mut admitted = Vec::new();
         while state.open < state.limit()
-            && let Some((uid, waiter)) = state.lines.pop()
+            && let Some((uid, (waiter, caller))) = state.lines.pop()
         {
-            if !waiter.is_closed() {
+            // The write of a process that has ended takes no turn.
+            if !waiter.is_closed() && !caller.has_hung_up() {
                 admitted.push((waiter, self.open(&mut state, uid)));
             }
         }
@@ -234,7 +255,9 @@ impl WriteGate {
 
 impl State {
     fn limit(&self) -> usize {
-        self.limit.unwrap_or(BURST + 2 * self.finished.max(self.finished_earlier))
+        self.limit
+            .unwrap_or(BURST + 2 * self.finished.max(self.finished_earlier))
+            .min(self.max_limit)
     }
 
     fn begin_period(&mut self, length: Duration, now: Instant) {
@@ -266,7 +289,10 @@ impl State {
 
 impl Drop for Pass {
     fn drop(&mut self) {
-        let mut state = self.gate.0.lock();
+        if !self.has_finished && planted::is(Bug::KeepPassOfFailedWrite) {
+            return;
+        }
+        let mut state = self.gate.0.state.lock();
         (state.open, state.finished) =
             (state.open - 1, state.finished + usize::from(self.has_finished));
         state.stragglers -= usize::from(self.period < state.period);
@@ -286,14 +312,14 @@ mod tests {
     use super::*;
 
     fn write(uid: u32, since: u64) -> Entrant {
-        Entrant { uid, since: Time(since), cost: 1, patience: MAX_WAIT }
+        Entrant { uid, since: Time(since), cost: 1, patience: MAX_WAIT, caller: Line::default() }
     }
 
     /// Those of so many writes that are admitted at once. The others give up.
     fn offer(gate: &WriteGate, uid: u32, count: usize, now: Instant) -> Vec<Pass> {
-        let enter = |_| match gate.enter(write(uid, 0), PERIOD, now) {
+        let enter = |_| match gate.enter(&write(uid, 0), PERIOD, now) {
             Entry::Admitted(pass) => Some(pass),
-            Entry::InLine(place, _) => gate.0.lock().lines.remove(uid, place).and(None),
+            Entry::InLine(place, _) => gate.0.state.lock().lines.remove(uid, place).and(None),
         };
         (0..count).filter_map(enter).collect()
     }
@@ -305,7 +331,7 @@ mod tests {
 
     #[test]
     fn a_burst_is_free_and_a_standing_queue_is_limited_at_the_cost_of_its_user() {
-        let (gate, began) = (WriteGate::default(), Instant::now());
+        let (gate, began) = (WriteGate::holding(usize::MAX), Instant::now());
         let offer = |uid, period: u32| offer(&gate, uid, 1000, began + period * PERIOD);
         let serve = |uid, period| finish(offer(uid, period));
         let mut burst = offer(1, 0);
@@ -315,15 +341,15 @@ mod tests {
         assert_eq!(serve(1, 3), 500 + 600 - 400);
         finish(burst);
         assert_eq!([4, 5].map(|period| serve(1, period)), [1000, 1000]);
-        assert_eq!(gate.0.lock().limit, None);
+        assert_eq!(gate.0.state.lock().limit, None);
     }
 
     #[test]
     fn a_stall_does_not_take_the_limit_to_its_floor_and_a_lasting_one_does() {
-        let (gate, began) = (WriteGate::default(), Instant::now());
+        let (gate, began) = (WriteGate::holding(usize::MAX), Instant::now());
         let limit_in = |period: u32| {
             finish(offer(&gate, 1, 1, began + period * PERIOD));
-            gate.0.lock().limit()
+            gate.0.state.lock().limit()
         };
         finish(offer(&gate, 1, 800, began));
         let _stalled = offer(&gate, 1, 1, began);
@@ -333,7 +359,7 @@ mod tests {
 
     #[test]
     fn no_burst_puts_more_ahead_of_another_user_than_the_node_can_soon_finish() {
-        let (gate, now) = (WriteGate::default(), Instant::now());
+        let (gate, now) = (WriteGate::holding(usize::MAX), Instant::now());
         let burst = offer(&gate, 1, 30_000, now);
         assert_eq!([burst.len(), finish(offer(&gate, 2, 30_000, now))], [BURST, BURST / 2]);
         finish(burst);
@@ -342,15 +368,15 @@ mod tests {
 
     #[test]
     fn writes_that_fail_do_not_raise_the_limit() {
-        let (gate, now) = (WriteGate::default(), Instant::now());
+        let (gate, now) = (WriteGate::holding(usize::MAX), Instant::now());
         assert_eq!([(); 2].map(|()| offer(&gate, 1, 30_000, now).len()), [BURST; 2]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn room_goes_to_the_oldest_write_at_once_and_the_others_are_deferred_in_time() {
-        let gate = WriteGate::default();
+        let gate = WriteGate::holding(usize::MAX);
         offer(&gate, 1, 1, Instant::now()).clear();
-        gate.0.lock().limit = Some(MIN_LIMIT);
+        gate.0.state.lock().limit = Some(MIN_LIMIT);
         let mut open = offer(&gate, 1, MIN_LIMIT, Instant::now());
         let [mut young, mut old] =
             [2, 1].map(|it| Box::pin(gate.admit(write(1, it), Duration::ZERO)));
@@ -358,6 +384,6 @@ mod tests {
         open.pop();
         let (_pass, began) = (old.now_or_never().unwrap().unwrap(), Instant::now());
         assert!(matches!(young.await, Err(RpcError::Deferred { .. })));
-        assert_eq!((began.elapsed(), gate.0.lock().open), (MAX_WAIT, MIN_LIMIT));
+        assert_eq!((began.elapsed(), gate.0.state.lock().open), (MAX_WAIT, MIN_LIMIT));
     }
 }

@@ -43,6 +43,9 @@ async fn write(
         valid.handle_outcome(&outcome);
         return Ok(outcome);
     }
+    if context.role.node().is_some() {
+        valid.pass(&node, &node.leaders_gate, &context, &request).await?;
+    }
     let (mut mutation, advice) = request.split();
     let admitted = match admit::admit(&node, &context, group, &mut mutation, &advice).await? {
         Verdict::Admitted(admitted) => admitted,

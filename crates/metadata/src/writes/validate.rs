@@ -3,9 +3,9 @@
 use tidewater_net::{Charge, Context};
 use tidewater_protocol::lease::{Leased, read_only_account};
 use tidewater_protocol::write::{Mutate, Op, Outcome};
-use tidewater_protocol::{FsError, GroupId, Role, RpcError};
+use tidewater_protocol::{FsError, GroupId, Role, RpcError, Time};
 
-use crate::gate::{Entrant, Pass};
+use crate::gate::{Entrant, Pass, WriteGate};
 use crate::node::{Node, authorize, permit};
 
 /// A request that may go on. It counts against its caller's share of this node until this is dropped.
@@ -18,6 +18,20 @@ pub struct Valid {
 }
 
 impl Valid {
+    /// Waits for the turn of its user at `gate`.
+    pub async fn pass(
+        &mut self,
+        node: &Node,
+        gate: &WriteGate,
+        context: &Context,
+        request: &Mutate,
+    ) -> Result<(), RpcError> {
+        if let Some(write) = Entrant::of(request, &context.line, self.group, node.now()) {
+            self.pass = Some(gate.admit(write, node.regions.least_round_trip()).await?);
+        }
+        Ok(())
+    }
+
     /// Gives up its place at the gate, since its group has decided it.
     pub fn handle_outcome(&mut self, outcome: &Outcome) {
         let was_in_time = outcome.value != Err(FsError::TooLate);
@@ -43,15 +57,19 @@ pub async fn validate(
         return Ok(Err(no));
     }
     let group = request.group(node.shards);
-    let pass =
-        match Entrant::of(request, group, node.now()).filter(|_| context.role.node().is_none()) {
-            Some(write) => Some(node.gate.admit(write, node.regions.least_round_trip()).await?),
-            None => None,
-        };
-    let _charges = node.bind_to_ancestors(context, request).await?;
-    node.confirm_blocks(context, group, &mut request.op).await?;
+    let mut valid = Valid { group, pass: None, _charges: Vec::new() };
+    if context.role.node().is_none() {
+        valid.pass(node, &node.gate, context, request).await?;
+    }
+    // A request that is out of time asks only for its outcome. It is made one that must fail, so there is nothing to check.
+    if request.not_after < node.now() {
+        request.not_after = Time::ZERO;
+    } else {
+        valid._charges = node.bind_to_ancestors(context, request).await?;
+        node.confirm_blocks(context, group, &mut request.op).await?;
+    }
     crate::slices::resolve_aliases(node, &mut request.op).await?;
-    Ok(Ok(Valid { group, pass, _charges }))
+    Ok(Ok(valid))
 }
 
 /// A credential that can only read may hold shared locks and ask about any, and nothing else. Locks go by the file's

@@ -25,9 +25,6 @@ use super::{Command, Coordinator, DecideResult, Decision, Prepared, Reply, Txn};
 /// A long request counts as many, so that they take at most 64 MiB.
 const MAX_OPEN: usize = 16_384;
 
-/// One user's requests leave room for those of others.
-const MAX_OPEN_OF_A_USER: usize = MAX_OPEN / 4 * 3;
-
 /// A log entry takes no more decisions once it is this large.
 const FULL_COMMAND_BYTES: usize = 256 << 10;
 
@@ -44,6 +41,7 @@ pub struct Driver {
     /// What they weigh, in all and for each user.
     weight: usize,
     weight_by_uid: HashMap<u32, usize>,
+    max_open: usize,
     queue: Queue,
     /// Those that hold their locks: from their first prepare until their decision.
     started: HashMap<TxnId, Started>,
@@ -99,6 +97,7 @@ impl Driver {
             requests: HashMap::default(),
             weight: 0,
             weight_by_uid: HashMap::default(),
+            max_open: MAX_OPEN,
             queue: Queue::new(shards),
             started: HashMap::default(),
             voting: HashMap::default(),
@@ -118,6 +117,11 @@ impl Driver {
             unsettled.into_iter().for_each(|(id, decision)| driver.settle(id, decision));
         }
         driver
+    }
+
+    /// Sets how many transactions may be open before new ones are told to try again later.
+    pub fn keep_open_at_most(&mut self, limit: usize) {
+        self.max_open = limit;
     }
 
     /// Tells it the time, and whether to postdate. That pays only while someone waits for a tide
@@ -144,8 +148,9 @@ impl Driver {
         }
         let recalled = coordinator.outcomes.recall(state, &request, now)?;
         let (uid, weight) = (txn.request.user.uid, weight_of(&txn.request));
-        let is_full = self.weight + self.settling.len() >= MAX_OPEN
-            || self.weight_by_uid.get(&uid).is_some_and(|&own| own >= MAX_OPEN_OF_A_USER);
+        // One user's requests leave room for those of others.
+        let is_full = self.weight + self.settling.len() >= self.max_open
+            || self.weight_by_uid.get(&uid).is_some_and(|&own| own >= self.max_open / 4 * 3);
         match recalled.or(is_full.then_some(Err(RpcError::Busy))) {
             Some(reply) => self.answers.push_back((request, reply)),
             None => {

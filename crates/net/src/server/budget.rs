@@ -7,6 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use tidewater_protocol::RpcError;
 
+use crate::Gauge;
+
 /// Room for a number of calls and a number of bytes, within the room of a wider budget.
 ///
 /// Checking and charging are separate steps, so that counters which threads share are written once
@@ -39,20 +41,28 @@ impl Budget {
         charge
     }
 
+    /// Takes room for one call of that size, if it fits.
+    pub fn admit(self: &Arc<Self>, bytes: usize) -> Result<Charge, RpcError> {
+        self.has_room(bytes).then(|| self.charge(1, bytes)).ok_or(RpcError::Busy)
+    }
+
     /// Charges for `payload` until its last copy is dropped, or refuses it if it does not fit.
     pub fn hold(self: &Arc<Self>, payload: Bytes) -> Result<Bytes, RpcError> {
         // One that is no longer than a time may come with the reply to a write, which must not be refused.
         if payload.len() <= size_of::<u64>() {
             return Ok(payload);
         }
-        if !self.has_room(payload.len()) {
-            return Err(RpcError::Busy);
-        }
-        Ok(Bytes::from_owner(Charged { _charge: self.charge(1, payload.len()), payload }))
+        Ok(Bytes::from_owner(Charged { _charge: self.admit(payload.len())?, payload }))
     }
 
     fn chain(&self) -> impl Iterator<Item = &Budget> {
         std::iter::successors(Some(self), |budget| budget.within.as_deref())
+    }
+}
+
+impl Gauge for Budget {
+    fn is_whole(&self) -> bool {
+        self.calls.load(Relaxed) == 0 && self.bytes.load(Relaxed) == 0
     }
 }
 
@@ -64,6 +74,10 @@ pub struct Charge {
 }
 
 impl Charge {
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub(super) fn set(&mut self, calls: usize, bytes: usize) {
         if (calls, bytes) != (self.calls, self.bytes) {
             // Sums that wrap make one addition do for growing and for shrinking.

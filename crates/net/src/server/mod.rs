@@ -7,6 +7,7 @@
 
 mod budget;
 mod busiest;
+mod cause;
 mod crowd;
 mod line;
 mod port;
@@ -31,6 +32,7 @@ use crate::{Env, Listener, Pool, Task};
 use budget::Budget;
 pub use budget::Charge;
 pub use busiest::CallerCounts;
+pub use cause::name_cause;
 use crowd::ConnectionLimiter;
 pub use line::Line;
 use port::Port;

@@ -6,14 +6,14 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use tidewater_protocol::busiest::{CallCounts, GetBusiest};
-use tidewater_protocol::{Call, Method, PrimaryEpoch, Role, RpcError, codec};
+use tidewater_protocol::{Bound, Call, Method, PrimaryEpoch, Role, RpcError, codec};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::CallerCounts;
 use super::budget::{Budget, Charge};
-use super::shares::Shares;
-use crate::{Frame, Line, Traffic, WriteRounds};
+use super::shares::{SERVER_BYTES, Shares};
+use super::{CallerCounts, cause};
+use crate::{Env, Frame, Line, Traffic, WriteRounds};
 
 /// The longest call from a user: twice the save of a file with the most spans. A decoded call can take
 /// twenty times the memory of its bytes.
@@ -115,7 +115,7 @@ impl Router {
         F: Future<Output = Result<(C::Reply, Bytes), RpcError>> + Send + 'static,
     {
         let state = state.clone();
-        self.calls.insert(move |context, call: C| -> Handling {
+        self.calls.insert(size_of::<F>(), move |context, call: C| -> Handling {
             let handling = handler(state.clone(), context, call);
             Box::pin(handling.map_ok(|(reply, payload)| (codec::encode_message(&reply), payload)))
         });
@@ -127,13 +127,19 @@ impl Router {
         &mut self,
         handler: impl Fn(Context, C) + Send + Sync + 'static,
     ) -> &mut Router {
-        self.notices.insert(handler);
+        self.notices.insert(0, handler);
         self
     }
 
     /// Puts a gate before all handlers.
     pub fn guard(&mut self, gate: impl Gate + 'static) -> &mut Router {
         self.gate = Some(Arc::new(gate));
+        self
+    }
+
+    /// Has the open calls of all clients take no more than about `bytes` of memory, and those that nodes pass on for them as much again.
+    pub fn hold_at_most(&mut self, env: &Env, bytes: usize) -> &mut Router {
+        self.shares = Shares::new(env, bytes.min(SERVER_BYTES));
         self
     }
 
@@ -167,7 +173,51 @@ impl Router {
         self.traffic.clone()
     }
 
+    /// The memory that an open call of `method` takes, beside its message.
+    pub(crate) fn handler_bytes(&self, method: u8) -> usize {
+        self.calls.0[usize::from(method)].as_ref().map_or(0, |it| it.bytes)
+    }
+
+    /// Starts a handler, for a call that has been charged to its caller's `budget`. One that a node has passed on is charged here.
     pub(crate) fn call(
+        &self,
+        env: &Env,
+        role: &Arc<Role>,
+        line: &Line,
+        budget: &Arc<Budget>,
+        mut frame: Frame,
+    ) -> Result<Handling, RpcError> {
+        let method = Method::from_number(frame.method);
+        let is_costly = method.is_some_and(Method::is_costly);
+        if let Some(user) = role.user() {
+            let (handling, line) = (self.start(role, line, budget, frame)?, line.clone());
+            return Ok(Box::pin(cause::on_behalf_of(user.uid, async move {
+                // This is first polled in its turn, which a process that has been killed must not go on taking.
+                if is_costly && line.has_hung_up() { Err(RpcError::Busy) } else { handling.await }
+            })));
+        }
+        let is_from_peer = matches!(**role, Role::Meta(_));
+        let uid = is_from_peer.then(|| cause::take(&mut frame.payload)).flatten();
+        let is_write = method.is_some_and(|it| it.bound() == Bound::Write);
+        if uid.is_none() && !(is_from_peer && is_write) {
+            return self.start(role, line, budget, frame);
+        }
+        let (share, turns) = self.shares.passed_on(env, uid);
+        let charge = share.admit(frame.size_bytes() + self.handler_bytes(frame.method))?;
+        let mut handling = self.start(role, line, &share, frame)?;
+        if let Some(uid) = uid {
+            handling = Box::pin(cause::on_behalf_of(uid, handling));
+        }
+        Ok(Box::pin(async move {
+            let _charge = charge;
+            match turns.filter(|_| is_costly) {
+                Some(turns) => turns.pace(handling).await,
+                None => handling.await,
+            }
+        }))
+    }
+
+    fn start(
         &self,
         role: &Arc<Role>,
         line: &Line,
@@ -211,7 +261,14 @@ pub fn decode_call<C: Call>(message: &[u8]) -> Result<C, RpcError> {
 }
 
 /// Handlers by their method's number.
-struct Table<T>(Vec<Option<(Method, Handler<T>)>>);
+struct Table<T>(Vec<Option<Route<T>>>);
+
+struct Route<T> {
+    method: Method,
+    handler: Handler<T>,
+    /// What a running handler takes.
+    bytes: usize,
+}
 
 impl<T> Default for Table<T> {
     fn default() -> Self {
@@ -220,10 +277,16 @@ impl<T> Default for Table<T> {
 }
 
 impl<T> Table<T> {
-    fn insert<C: Call>(&mut self, handler: impl Fn(Context, C) -> T + Send + Sync + 'static) {
+    fn insert<C: Call>(
+        &mut self,
+        state_bytes: usize,
+        handler: impl Fn(Context, C) -> T + Send + Sync + 'static,
+    ) {
         let handler: Handler<T> =
             Box::new(move |context, message| Ok(handler(context, decode_call(message)?)));
-        let replaced = self.0[C::METHOD as usize].replace((C::METHOD, handler));
+        let bytes = state_bytes + C::METHOD.bound().held_bytes();
+        let replaced =
+            self.0[C::METHOD as usize].replace(Route { method: C::METHOD, handler, bytes });
         assert!(replaced.is_none(), "two handlers for {:?}", C::METHOD);
     }
 
@@ -235,7 +298,7 @@ impl<T> Table<T> {
         budget: &Arc<Budget>,
         frame: Frame,
     ) -> Result<(T, Option<Stamp>), RpcError> {
-        let Some((method, handler)) = &self.0[usize::from(frame.method)] else {
+        let Some(Route { method, handler, .. }) = &self.0[usize::from(frame.method)] else {
             return Err(RpcError::Malformed(format!(
                 "this node has no method {}; it may be of an earlier release",
                 frame.method

@@ -205,22 +205,27 @@ impl Session<'_> {
         let arrival = Arrival { id: frame.id, method: frame.method, arrived, is_repeat: false };
         let growth = if self.role.user().is_some() { DECODED_GROWTH - 1 } else { 0 };
         let is_long = frame.size_bytes() >= INLINE_BYTES;
-        let bytes = frame.size_bytes() + growth * frame.message.len();
-        if !self.budget.has_room(bytes) {
+        let bytes = frame.size_bytes()
+            + growth * frame.message.len()
+            + self.router.handler_bytes(frame.method);
+        // The calls of this batch have yet to be charged, and a few bytes of each may start a large handler.
+        let uncharged = self.waiting.bytes().saturating_sub(self.charge.bytes());
+        if !self.budget.has_room(uncharged + bytes) {
             return self.answer(arrival, Err(RpcError::Busy));
         }
-        let handling = match self.router.call(&self.role, &self.line, &self.budget, frame) {
-            Ok(handling) if is_long => Box::pin(self.env.spawn_owned(handling)),
-            Ok(handling) => match &self.turns {
-                Some(turns)
-                    if Method::from_number(arrival.method).is_some_and(Method::is_costly) =>
-                {
-                    Box::pin(turns.clone().pace(handling))
-                }
-                _ => handling,
-            },
-            Err(failure) => return self.answer(arrival, Err(failure)),
-        };
+        let handling =
+            match self.router.call(&self.env, &self.role, &self.line, &self.budget, frame) {
+                Ok(handling) if is_long => Box::pin(self.env.spawn_owned(handling)),
+                Ok(handling) => match &self.turns {
+                    Some(turns)
+                        if Method::from_number(arrival.method).is_some_and(Method::is_costly) =>
+                    {
+                        Box::pin(turns.clone().pace(handling))
+                    }
+                    _ => handling,
+                },
+                Err(failure) => return self.answer(arrival, Err(failure)),
+            };
         if let Some((arrival, result)) = self.waiting.start(Started { arrival, bytes, handling }) {
             self.answer(arrival, result);
         }

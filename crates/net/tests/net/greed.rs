@@ -1,5 +1,7 @@
 //! When one user takes all that a server will give.
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tidewater_net::{MAX_PAYLOAD_BYTES, WIRE_VERSION};
 use tidewater_protocol::codec;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -38,6 +40,35 @@ async fn a_users_messages_are_charged_for_what_they_may_take_when_decoded() {
         }
     }
     panic!("the server keeps {} of them", kept.len());
+}
+
+#[tokio::test]
+async fn a_call_is_charged_for_what_its_handler_holds() {
+    let fixture = Fixture::new();
+    let peer = fixture.peer(&user(1));
+    let calls = FuturesUnordered::from_iter((0..1100).map(|_| peer.call(&Hoard(()))));
+    // A connection has room for 256 MiB.
+    let first_to_end = tokio::time::timeout(Duration::from_secs(60), calls.into_future()).await;
+    assert_eq!(first_to_end.unwrap().0, Some(Err(RpcError::Busy)));
+    assert!((1000..1024).contains(&fixture.service.waits.load(SeqCst)));
+}
+
+#[tokio::test]
+async fn what_a_node_passes_on_counts_against_its_user_and_leaves_room_for_others() {
+    const SHARE: usize = 8192;
+    let fixture = Fixture::new();
+    let cause_of = async |uid| fixture.peer(&user(uid)).call(&Cause(())).await.unwrap();
+    let (node, greedy, other) = (fixture.peer(&OTHER_NODE), cause_of(1).await, cause_of(2).await);
+    let _calls: Vec<_> = (0..SHARE).map(|_| node.call_with(&Wait(()), greedy.clone())).collect();
+    fixture.until_waits(SHARE).await;
+
+    let passed_on = async |cause| node.call_with(&Cause(()), cause).await.map(|it| it.0);
+    assert_eq!(passed_on(greedy).await, Err(RpcError::Busy));
+    assert_eq!(passed_on(other.clone()).await, Ok(other.clone()));
+    assert_eq!(passed_on(Bytes::new()).await, Ok(Bytes::new()));
+    // No client can spend another's share.
+    let forged = fixture.peer(&Role::Host).call_with(&Cause(()), other).await;
+    assert_eq!(forged.map(|it| it.0), Ok(Bytes::new()));
 }
 
 #[tokio::test]

@@ -69,6 +69,16 @@ test_call! {
     Keep(String) => (), List
 }
 
+test_call! {
+    /// Holds 256 KiB until the gate opens.
+    Hoard(()) => (), StatDir
+}
+
+test_call! {
+    /// Returns the payload of a call that its handler would make.
+    Cause(()) => Bytes, Resolve
+}
+
 /// What the handlers share with the test.
 #[derive(Default)]
 struct Service {
@@ -104,6 +114,11 @@ impl Service {
             .on(self, async |service: Arc<Self>, context, Keep(_message)| {
                 service.wait(context, Wait(())).await
             })
+            .on(self, async |service: Arc<Self>, context, Hoard(())| {
+                let hoard = [0u8; 256 << 10];
+                service.wait(context, Wait(())).await.map(|()| _ = std::hint::black_box(&hoard))
+            })
+            .on(&(), async |(), _, Cause(())| Ok(tidewater_net::name_cause(Bytes::new())))
             .on_with(&(), async |(), context: Context, Echo(text)| {
                 Ok(((text, Role::clone(&context.role)), context.payload))
             })

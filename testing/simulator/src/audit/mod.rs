@@ -1,6 +1,7 @@
 //! Checks of what no answer to a client shows: that space comes back, that blocks are repaired, that
-//! new files have the right date, and that `status` tells the truth.
+//! all work ends, that new files have the right date, and that `status` tells the truth.
 
+mod rest;
 mod status;
 
 use std::time::Duration;
@@ -9,6 +10,7 @@ use tidewater_check::Depth;
 use tidewater_protocol::{RegionId, Role};
 use tokio::time::sleep;
 
+pub use self::rest::{until_pools_are_whole, until_quiet};
 pub use self::status::{NOTICE_TIME, until_loss_is_reported, until_status_is_ok, watch_status};
 use crate::archive::{Blocks, Saved};
 use crate::check::Violation;

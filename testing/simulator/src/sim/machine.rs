@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_net::{Env, Frame, FrameKind};
+use tidewater_net::{Env, Frame, FrameKind, Gauges};
 use tidewater_protocol::{Date, RegionId, Role};
 use tokio::time::Instant;
 
@@ -32,6 +32,8 @@ type Tamper = Box<dyn FnMut(&mut Frame) + Send>;
 
 struct State {
     process: Option<Arc<Process>>,
+    /// Those of its last process, in a cramped world.
+    gauges: Option<Arc<Gauges>>,
     on_death: Option<Box<dyn FnOnce(Death) + Send>>,
     /// After how many more steps the process dies, and how.
     fuse: Option<(u32, Death)>,
@@ -63,6 +65,7 @@ impl Machine {
         let state = Mutex::new(State {
             process: None,
             on_death: None,
+            gauges: None,
             fuse: None,
             dark_since: None,
             tamper: None,
@@ -113,15 +116,23 @@ impl Machine {
     /// Starts a process with that credential. `on_death` is where its disks learn of its end.
     pub fn boot(&self, role: Role, on_death: impl FnOnce(Death) + Send + 'static) -> Env {
         let process = Process::new(self.clone(), role);
+        let gauges = self.world().is_cramped().then(Arc::default);
         {
             let mut state = self.0.state.lock();
             assert!(state.process.is_none(), "{self} is running already");
             state.process = Some(process.clone());
             state.on_death = Some(Box::new(on_death));
             state.dark_since = None;
+            state.gauges.clone_from(&gauges);
         }
         self.world().network().wake();
-        Env::new(process.platform())
+        Env::new(process.platform()).with_gauges(gauges)
+    }
+
+    /// The pools of its process that are not whole, by number and name. It knows them only in a [cramped](World::cramp) world.
+    pub fn pools_in_use(&self) -> Vec<(usize, &'static str)> {
+        let gauges = self.0.state.lock().gauges.clone();
+        gauges.filter(|_| self.is_running()).map_or(Vec::new(), |it| it.in_use())
     }
 
     /// Ends the process at once, if there is one.

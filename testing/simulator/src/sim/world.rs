@@ -42,6 +42,7 @@ struct Shared {
     trace: Arc<Trace>,
     network: Network,
     has_delayed: AtomicBool,
+    is_cramped: AtomicBool,
     machines: Mutex<Vec<Machine>>,
     polls: Mutex<(Instant, u32)>,
     violation: watch::Sender<Option<Violation>>,
@@ -108,6 +109,7 @@ impl World {
             trace: Arc::new(Trace::new(detail)),
             network: Network::default(),
             has_delayed: AtomicBool::new(false),
+            is_cramped: AtomicBool::new(false),
             machines: Mutex::default(),
             polls: Mutex::new((Instant::now(), 0)),
             violation: watch::Sender::new(None),
@@ -157,6 +159,16 @@ impl World {
     /// Whether that has happened so far. Neither a death nor a cut that still lasts makes an answer late.
     pub fn has_delayed(&self) -> bool {
         self.0.has_delayed.load(Relaxed)
+    }
+
+    /// In each process that starts from now on, most pools, gates and queues hold one or two items. So an idle cluster can be busy.
+    pub fn cramp(&self) {
+        self.0.is_cramped.store(true, Relaxed);
+        self.note_delay();
+    }
+
+    pub(super) fn is_cramped(&self) -> bool {
+        self.0.is_cramped.load(Relaxed)
     }
 
     /// How many bytes of blocks one region has sent to another so far.

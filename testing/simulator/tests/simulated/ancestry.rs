@@ -99,7 +99,9 @@ fn that_holds_under_faults_too() {
 /// Each call is under 1 KiB, and waits with 48 KiB of ancestors. One connection may take 256 MiB.
 #[test]
 fn the_ancestors_that_are_added_to_a_users_writes_count_against_her_share() {
-    check(0..1, Shape { limits: Default::default(), ..Shape::default() }, async |cluster| {
+    // With a smaller cache, her share of the node is less than that.
+    let limits = tidewater_consensus::Limits { cache_bytes: 1 << 30, ..Default::default() };
+    check(0..1, Shape { limits, ..Shape::default() }, async |cluster| {
         let alice = cluster.caller_as(EAST, Role::User(ALICE)).await?.client.as_user(ALICE);
         let mut dirs = vec![DirId::ROOT];
         for depth in 0..192 {

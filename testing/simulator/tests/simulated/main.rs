@@ -9,6 +9,7 @@ mod clocks;
 mod cold_reads;
 mod contents;
 mod coordinated;
+mod cramped;
 mod cut_off_regions;
 mod datagrams;
 mod disks;

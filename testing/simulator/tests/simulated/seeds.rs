@@ -5,8 +5,9 @@ use std::process::Command;
 
 use tidewater_protocol::planted::{Bug, plant};
 use tidewater_simulator::seed::{
-    FIRST_IMAGE, FIRST_LONG, FIRST_MOVING, FIRST_RESETTING, FIRST_ROLLBACK, FIRST_SERVICE,
-    FIRST_SHARING, FIRST_SLOW_DISK, FIRST_WITH_STORAGE, FIRST_WITHOUT_CLIENTS, repeat_command, run,
+    FIRST_CRAMPED, FIRST_IMAGE, FIRST_LONG, FIRST_MOVING, FIRST_RESETTING, FIRST_ROLLBACK,
+    FIRST_SERVICE, FIRST_SHARING, FIRST_SLOW_DISK, FIRST_WITH_STORAGE, FIRST_WITHOUT_CLIENTS,
+    repeat_command, run,
 };
 use tidewater_simulator::sim::Detail;
 use tidewater_simulator::sweep::{cores, sweep};
@@ -97,6 +98,7 @@ tests! {
     and_while_one_node_resets_its_connections: all_pass(FIRST_RESETTING..FIRST_RESETTING + SERVICE_SEEDS / 4),
     and_while_one_node_has_a_slow_disk: all_pass(FIRST_SLOW_DISK..FIRST_SLOW_DISK + SERVICE_SEEDS / 2),
     those_that_move_the_primary_pass: all_pass(FIRST_MOVING..FIRST_MOVING + 40),
+    those_with_tiny_pools_pass: all_pass(FIRST_CRAMPED..FIRST_CRAMPED + 100),
     those_with_accidents_pass: all_pass(FIRST_LONG..FIRST_LONG + LONG_SEEDS),
     a_span_beyond_repair_is_not_audited_without_end: all_pass(2_000_916_323..2_000_916_324),
     a_fresh_seed_in_which_a_snapshot_restarts_for_ever: all_pass(2_007_100_184..2_007_100_185),

@@ -2,18 +2,22 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tidewater_client::Error;
 use tidewater_protocol::vitals::Vitals;
-use tidewater_protocol::{Method, NodeKind, RegionId, RpcError};
+use tidewater_protocol::write::{Mutate, Op, RequestId};
+use tidewater_protocol::{
+    ClientId, DirId, FsError, Method, Name, NodeKind, Place, RegionId, Resolved, Role, RpcError,
+    ShardId,
+};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Shape};
 use tidewater_simulator::sim::{Death, Detail, Route, Side, Trouble, World};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{EAST, WEST};
+use crate::{ALICE, EAST, WEST};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -106,14 +110,13 @@ fn saves_that_failed_in_a_cut_are_given_up_a_few_at_a_time_and_once_each_when_it
             let in_cut = calls_during(cluster, WEST, &[Method::GiveUp], sleep(20_000 * MS)).await;
             assert!((SAVES..SAVES + 50).contains(&in_cut), "{in_cut} attempts in the cut");
 
+            // Whatever waits for the west to catch up now fails, and would be tried again.
+            cluster
+                .world
+                .afflict(Route::around(Side::Region(WEST)), Trouble::Censorship(Method::CatchUp));
             cluster.world.mend(cut);
-            let mut catch_ups = 0;
-            let healing = async {
-                catch_ups =
-                    calls_during(cluster, EAST, &[Method::CatchUp], sleep(20_000 * MS)).await
-            };
-            let given_up = calls_during(cluster, WEST, &[Method::GiveUp], healing).await;
-            assert_eq!((given_up, catch_ups), (SAVES, 0));
+            let given_up = calls_during(cluster, WEST, &[Method::GiveUp], sleep(20_000 * MS)).await;
+            assert_eq!(given_up, SAVES);
             Ok(())
         },
     );
@@ -183,6 +186,78 @@ fn abandoned_writes_are_cancelled_once_however_many_writes_follow() {
         });
         let refused = refused.await;
         assert!(refused < 2 * WRITES, "{refused} requests for {WRITES} refusals");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_set_that_is_down_is_seldom_tried_by_way_of_a_third_node() {
+    check(Shape { sets: 2, shards: 16, ..Shape::default() }, async |cluster| {
+        let client = cluster.caller(EAST).await?.client.with_timeout(1000 * MS);
+        cluster.voters(ShardId(1).into()).iter().for_each(|it| it.machine.stop(Death::Kill));
+        join_all((0..40).map(|number| client.make_dir(format!("/{number}"), 0o777))).await;
+        sleep(2000 * MS).await;
+        let detours = calls_during(cluster, EAST, &[Method::PassOn], sleep(5000 * MS)).await;
+        assert!((1..400).contains(&detours), "{detours} calls in 5 s");
+        Ok(())
+    });
+}
+
+/// Each of the west's nodes admits what it would if it were alone, and the leader can finish only what one would.
+#[test]
+fn a_flood_that_many_nodes_pass_on_is_deferred_by_its_leader_and_fails_no_write() {
+    let shape = Shape { regions: 2, voters: 1, learner_sets: 4, learners: 1, ..Shape::default() };
+    check(shape, async |cluster| {
+        let (east, west) = (cluster.caller(EAST).await?, cluster.caller(WEST).await?.client);
+        for shard in 0..4 {
+            east.mkdir_on(&format!("/{shard}"), ShardId(shard)).await?;
+        }
+        east.client.make_dir("/shared", 0o777).await.and(west.sync().await).unwrap();
+        let leader = &cluster.voters(ShardId(0).into())[0].machine;
+        leader.set_disk_latency(100..=100);
+        let flood = (0..8000).map(|number| west.put(format!("/{}/{number}", number % 4), "x"));
+        let alice = east.client.as_user(ALICE);
+        let other = sleep(100 * MS).then(|()| alice.put("/shared/f", "x"));
+        let (flood, other) =
+            tokio::join!(FuturesUnordered::from_iter(flood).collect::<Vec<_>>(), other);
+        assert!(other.is_ok() && flood.iter().all(Result::is_ok));
+        let vitals = cluster.observer.call(leader.name(), &Vitals).await.unwrap();
+        assert!(vitals.calls[&(Method::Mutate as u8)].busy > 0, "the leader has deferred nothing");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_that_is_out_of_time_gets_its_outcome_though_its_checks_cannot_be_made() {
+    check(Shape { regions: 2, learners: 1, ..Shape::default() }, async |cluster| {
+        let client = cluster.caller_as(WEST, Role::User(ALICE)).await?.client.as_user(ALICE);
+        // A directory that she cannot reach is asked about in the primary.
+        let route = Route::around(Side::Region(WEST));
+        cluster.world.afflict(route, Trouble::Censorship(Method::CatchUp));
+        let at = Place { dir: Resolved::handle(DirId(7)), name: Name::new("f").unwrap() };
+        let id = RequestId { first_sent: client.now(), client: ClientId(1), sequence: 1 };
+        let request =
+            Mutate { not_after: client.now(), ..Mutate::new(id, ALICE, Op::Remove { at }) };
+        sleep(1000 * MS).await;
+        let outcome = client.resend(&request, Instant::now() + 2000 * MS).await;
+        assert!(matches!(outcome, Err(Error::FsError(FsError::TooLate, _))), "{outcome:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn writes_that_are_refused_in_a_cut_seldom_have_the_other_nodes_asked() {
+    check(Shape { regions: 2, ..Shape::default() }, async |cluster| {
+        let client = cluster.caller(WEST).await?.client;
+        cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        sleep(4000 * MS).await;
+        let hellos = calls_during(cluster, WEST, &[Method::Hello], async {
+            for _ in 0..100 {
+                assert!(matches!(client.put("/f", "x").await, Err(Error::Refused(_))));
+            }
+        });
+        let hellos = hellos.await;
+        assert!(hellos < 20, "{hellos} calls for 100 refusals");
         Ok(())
     });
 }

@@ -34,8 +34,8 @@ pub fn hand_over(
 ) -> Result<(), RpcError> {
     let Arrival { id, method, .. } = arrival;
     let (budget, turns) = shared.router.shares.of(&shared.env, to.caller.role());
-    let bytes = DECODED_GROWTH * message.len();
-    let charge = budget.has_room(bytes).then(|| budget.charge(1, bytes)).ok_or(RpcError::Busy)?;
+    let bytes = DECODED_GROWTH * message.len() + shared.router.handler_bytes(method);
+    let charge = budget.admit(bytes)?;
     let turns = turns.filter(|_| Method::from_number(method).is_some_and(Method::is_costly));
     let message = Bytes::copy_from_slice(message);
     let frame = Frame { method, epoch, message, ..Frame::empty(FrameKind::Call, id) };
@@ -44,7 +44,7 @@ pub fn hand_over(
     env.spawn(async move {
         let (role, _charge) = (Arc::new(to.caller.role().clone()), charge);
         let line = Line::of_datagram(to.caller.machine(), arrival.is_repeat, confirmed);
-        let handled = match (shared.router.call(&role, &line, &budget, frame), turns) {
+        let handled = match (shared.router.call(&shared.env, &role, &line, &budget, frame), turns) {
             (Ok(handling), Some(turns)) => turns.pace(handling).await,
             (Ok(handling), None) => handling.await,
             (Err(failure), _) => Err(failure),

@@ -78,8 +78,8 @@ pub fn take(
         return Ok(());
     }
     let (budget, _) = shared.router.shares.of(&shared.env, to.caller.role());
-    let bytes = DECODED_GROWTH * message.len();
-    let _charge = budget.has_room(bytes).then(|| budget.charge(1, bytes)).ok_or(RpcError::Busy)?;
+    let bytes = DECODED_GROWTH * message.len() + shared.router.handler_bytes(method);
+    let _charge = budget.admit(bytes)?;
     let message = Bytes::copy_from_slice(message);
     let frame = Frame { method, epoch, message, ..Frame::empty(FrameKind::Call, id) };
     let arrival = Arrival { id, method, arrived, is_repeat: false };
@@ -153,10 +153,14 @@ impl WritePort {
                 continue;
             }
             let (role, line) = (Arc::new(caller.role().clone()), Line::of_write(caller.machine()));
-            self.ended.extend(match self.shared.router.call(&role, &line, &budget, frame) {
-                Ok(handling) => self.waiting.start(Started { arrival: sender, bytes: 0, handling }),
-                Err(failure) => Some((sender, Err(failure))),
-            });
+            self.ended.extend(
+                match self.shared.router.call(&self.shared.env, &role, &line, &budget, frame) {
+                    Ok(handling) => {
+                        self.waiting.start(Started { arrival: sender, bytes: 0, handling })
+                    }
+                    Err(failure) => Some((sender, Err(failure))),
+                },
+            );
         }
         while let Poll::Ready(ended) = self.waiting.poll_next(context) {
             self.ended.push(ended);
