@@ -16,4 +16,4 @@
 
 **Cost.** After an outage a client's longest backlog takes about 20 s from afar, on top of the pause of up to a minute.
 
-**Test.** `saves_that_failed_in_a_cut_are_given_up_a_few_at_a_time_and_once_each_when_it_heals` in the simulator, and the row `healed-cut` of `scripts/bench-trouble`.
+**Test.** `saves_that_failed_in_a_cut_are_given_up_a_few_at_a_time_and_once_each_when_it_heals` in the simulator, and the row `healed-cut` of `scripts/bench-trouble`. Without the first change the scenario gives up none after the heal, and without the second it makes 1,000 attempts in the cut for 200 saves. In one run of the row, with clients of 0.3.0, no `mkdir` failed.

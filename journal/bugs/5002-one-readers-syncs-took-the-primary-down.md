@@ -13,4 +13,4 @@
 **Cost.** A caller that comes while a question is under way waits for the rest of it first. From another region that is up to one more round trip, and half of one on average, for `sync`, S3's puts and a mount's refusals, whenever another caller of the same node has one under way. A lone caller waits as before.
 Letting a question leave every 20 ms while the last is only on the wire would win that back, at eight times the questions. It was not built.
 
-**Test.** `callers_who_catch_up_all_the_time_cost_the_primary_one_question_in_a_round_trip` in the simulator, which also checks that no answer is older than its caller, and the row `syncs` of `scripts/bench-trouble`.
+**Test.** `callers_who_catch_up_all_the_time_cost_the_primary_one_question_in_a_round_trip` in the simulator, which also checks that no answer is older than its caller, and the row `syncs` of `scripts/bench-trouble`. In one run of the row no `mkdir` failed, and no voter took over 144 MB.

@@ -19,3 +19,6 @@ Each decision also rebuilt the whole queue, and the write gate counted a write t
 **Cost.** A request that is not yet the first of its line no longer holds back newcomers that need only its other names. It does from then on, so none starves.
 
 **Test.** `moves_onto_one_name_take_no_longer_for_being_made_at_once` in the simulator, `writes_that_fail_do_not_raise_the_limit`, and the row `one-name` of `scripts/bench-trouble`.
+
+**On real processes** it has run only as a debug build with clients of 0.3.0, on a host that took about two thirds of the cores' time. A turn then took tens of milliseconds, and 200 moves at a time ran at 75 a second for most of their run, so 6,000 could not end in 30 s.
+Four runs of the row left 350, 325, 21 and 0 moves unknown, and got 164, 1,575, 0 and 0 refused. So a line that is longer than the whole timeout can still break Q2, when the machine is also starved. A client that has not lately been deferred takes its last "too late" for an outage.

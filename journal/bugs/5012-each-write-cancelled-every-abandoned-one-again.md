@@ -10,4 +10,4 @@
 
 **Cost.** The first write after an outage takes one more round trip, if several were abandoned.
 
-**Test.** `abandoned_writes_are_cancelled_once_however_many_writes_follow` in the simulator.
+**Test.** `abandoned_writes_are_cancelled_once_however_many_writes_follow` in the simulator. Without the fix, 100 writes after 100 abandoned ones make 10,100 requests. With it they make 200.
