@@ -36,3 +36,4 @@ with Cluster("--regions", 1, "--storage-nodes", 4, "--shards", 16) as c:
     for it in watchers:
         it.join()
     promise(not old, f"{old} of {rounds} times, a process's stat after its own truncate showed an older length")
+    promise(not any(it.exitcode for it in watchers), "a stat of another process has failed")
