@@ -12,4 +12,4 @@
 
 **Cost.** A replacement waits for the jobs, and needs Linux 6.5. A mount of 0.3.0 does not keep itself busy. It is unmounted only after an idle millisecond, so an open can still fail if its thread loses its core for that long just between the walks.
 
-**Test.** `5404-open-to-write-fails-at-the-moment-of-a-replacement.py`, which accepts a swap that waits, and demands it once the job has left, and `no_swap_falls_between_the_two_walks_of_an_open`.
+**Test.** `5404-open-to-write-fails-at-the-moment-of-a-replacement.py`, which accepts a swap that waits, and demands it once the job has left, `5404-calls-of-a-busy-job-race-many-replacements.py`, and `no_swap_falls_between_the_two_walks_of_an_open`.

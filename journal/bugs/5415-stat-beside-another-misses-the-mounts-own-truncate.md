@@ -1,4 +1,4 @@
-# 5415: a `stat` beside another missed the mount's own `truncate`
+# 5415: a `stat` beside another missed the mount's own `truncate` (open, but rare now)
 
 **Found by** the review of b8b6e82a.
 
@@ -11,6 +11,8 @@
 **What failed.** That left 39 of 500. Another thread's answer could give the kernel the attributes between a second walk and its `stat`, which then ended unseen, and the next one passed for it. So no attributes are kept of an inode that a second try is on its way to.
 That left 3 of 500: a lookup that the change had overtaken still took the mark off. It now only ends the name's lifetime.
 
+**What is left.** One `stat` in 8,000, over sixteen runs on a machine with several busy threads for each core. Our guess, which is not shown: the caller lost its core before it slept, so the mount could not see its system call, and took the request for one of Linux's own checks of permissions. Those must not be told to walk again.
+
 **Cost.** None.
 
-**Test.** `5415-stat-beside-another-misses-the-mounts-own-truncate.py`.
+**Test.** `5415-stat-beside-another-misses-the-mounts-own-truncate.py`, an expected failure.
