@@ -175,7 +175,7 @@ pub struct GetVolume {
 call!(GetVolume => Option<Volume>);
 
 /// Reads the volumes whose ids share a page with `around`, with their sites in `region` only.
-/// One that is missing from the reply has not reached this replica yet.
+/// One that is missing from the reply has no disks in any region, as far as this replica knows.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetVolumes {
     /// The region.

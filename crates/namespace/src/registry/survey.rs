@@ -82,7 +82,12 @@ impl StorageView<'_> {
     pub fn volumes(&self, call: &GetVolumes) -> Vec<Volume> {
         let first = call.around.0 - call.around.0 % GetVolumes::PAGE;
         let page = first..=first + (GetVolumes::PAGE - 1);
-        page.filter_map(|id| self.seen_from(call.region, VolumeId(id))).collect()
+        let is_used =
+            |&id: &VolumeId| self.catalog.volume(id).is_some_and(|it| !it.sites.is_empty());
+        page.map(VolumeId)
+            .filter(is_used)
+            .filter_map(|id| self.seen_from(call.region, id))
+            .collect()
     }
 
     /// Answers [`ChangedSites`].

@@ -219,12 +219,17 @@ fn a_new_node_takes_its_share_and_a_drained_one_can_be_switched_off() {
             let id = add_node(&mut map, EAST, NodeKind::Storage);
             let call = GetVolumes { region: EAST, around: VolumeId(0) };
             let volumes = || admin.call_replica(GroupId::Registry, &call);
-            let old_volumes = volumes().await.map_err(violation)?.len();
+            let old = Vec::from_iter(volumes().await.map_err(violation)?.iter().map(|it| it.id));
             shelf.cluster.set_map(map).await?;
             let new = shelf.disk(&shelf.cluster.node(id));
             let has_its_share = async || {
                 let volumes = volumes().await.map_err(|it| it.to_string())?;
-                let sites = || volumes[..old_volumes].iter().map(|it| (it.id, &it.sites[&EAST]));
+                let sites = || {
+                    volumes
+                        .iter()
+                        .filter(|it| old.contains(&it.id))
+                        .map(|it| (it.id, &it.sites[&EAST]))
+                };
                 let share = sites().map(|(_, site)| site.disks.len()).sum::<usize>() / 8;
                 let places = sites().filter_map(|(volume, site)| {
                     Some((volume, site.disks.iter().position(|at| at.node == id)?))
