@@ -104,6 +104,7 @@ fn check_change_after_restore(change: fn(&mut ClusterMap)) {
         pass_s(3).await;
         let cut = cut_off(shelf, WEST);
         restore(cluster, backup).await;
+        cluster.go_alone(EAST).await?;
         let admin = cluster.operator().await?;
         let offer = async |map| admin.call_leader(GroupId::Registry, &SetMap(map)).await.unwrap();
         change(&mut changed);
@@ -145,6 +146,7 @@ fn every_node_goes_by_the_change_after_the_last_restore() {
                 let error_ns = if hours == 49 { 3_600_000_000_000 } else { 0 };
                 backup.iter().for_each(|(node, _)| node.machine.set_clock_error(error_ns));
                 restore(cluster, backup.clone()).await;
+                cluster.go_alone(EAST).await?;
             }
             let (admin, retention) = (cluster.operator().await?, Duration::from_hours(hours));
             let offer = async |retention| {
