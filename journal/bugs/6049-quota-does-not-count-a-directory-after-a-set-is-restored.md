@@ -1,13 +1,13 @@
 # 6049: a quota does not count a directory after a set is restored
 
-**Open.** No fix has been tried.
-
 **Found by** a tester of the operator's tools.
 
-**Shows.** A put of 3 MB succeeds below a quota of 100 kB, even after the same `quota set` again. `quota list` shows 0 bytes, `status` says OK, and `check` finds nothing (W1, W3).
+**Showed.** A put of 3 MB succeeds below a quota of 100 kB, even after the same `quota set` again. `quota list` shows 0 bytes, `status` says OK, and `check` finds nothing (W1, W3).
 
-**Cause, by reading.** The restored directory has its old label (`metadata/src/quotas/labelling.rs`), and nothing spreads its parent's again.
+**Cause.** The restored directory has its old label (`metadata/src/quotas/labelling.rs`), and nothing spreads its parent's again.
 
-**Fix left to try.** Have the pass give each directory the labels of the directory that lists it, and `check` compare them.
+**Fix.** The pass goes through every shard's entries for policies already. It now does so if there are quotas too, and sends each listed directory its parent's label, dated after any mending of its place. That takes format level 3.
 
-**Test.** `6049-quota-does-not-count-a-directory-after-a-set-is-restored.py` is expected to fail.
+**Cost.** One more log entry for each page of entries and shard, in a pass only. Until the pass has ended the old labels stand, and `check` does not compare them.
+
+**Test.** `6049-quota-does-not-count-a-directory-after-a-set-is-restored.py`.

@@ -1,4 +1,4 @@
-//! What the reconciliation pass does for policies, once a replica set has lost writes.
+//! What the reconciliation pass does for policies and quotas, once a replica set has lost writes.
 //!
 //! A label is passed on only when it changes. A shard that goes back to a backup has old labels and parents, and the others
 //! may have labels from a policy that it has lost. So every entry of a directory tells that directory its place again.
@@ -16,7 +16,7 @@ use tidewater_protocol::{DirId, Name, RegionState, RpcError, ShardId, call};
 
 use super::spreading::send;
 use crate::node::Node;
-use crate::quotas::outwait_intents;
+use crate::quotas::{self, outwait_intents};
 
 /// Asks a shard's leader whether a policy has ever reached it.
 #[derive(Serialize, Deserialize)]
@@ -39,7 +39,10 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 /// Goes through one shard after another, so that at most one page is under way.
 pub async fn mend_after_loss(node: &Node) {
     let (map, uses) = (node.map(), async |shard| node.insist(shard, &UsesPolicies(shard)).await);
-    if map.level < Level(3) || !join_all(node.shards.all().map(uses)).await.contains(&true) {
+    if map.level < Level(3)
+        || !(join_all(node.shards.all().map(uses)).await.contains(&true)
+            || quotas::are_in_use(node).await)
+    {
         return;
     }
     let has_retired = map.all_region_ids().any(|it| map.region_state(it) == RegionState::Retired);
@@ -79,5 +82,6 @@ async fn mend_page(
         cause: time,
         gain,
     });
-    send(node, labels.collect()).await.map(|()| next)
+    send(node, labels.collect()).await?;
+    quotas::mend_labels(node, shard, &from).await.map(|()| next)
 }

@@ -49,6 +49,8 @@ pub struct QuotaNews {
     posted: RwLock<BTreeMap<DirId, Amount>>,
     /// See [`shortage`](super::shortage).
     pub(super) short_regions: RwLock<RegionSet>,
+    /// Whether the ledger has posted since this node started.
+    has_heard: AtomicBool,
     /// Whether it has ever met one. Until then it works out no charge, and the rules tell it if that was wrong.
     has_met_any: AtomicBool,
     /// Notified when a shard that this node leads may have a label to spread.
@@ -65,6 +67,11 @@ impl QuotaNews {
         !self.posted.read().is_empty()
     }
 
+    /// Unlike [`QuotaNews::has_quotas`], it takes no news for a yes.
+    pub(super) fn may_have_quotas(&self) -> bool {
+        self.has_quotas() || !self.has_heard.load(Relaxed)
+    }
+
     pub(super) fn is_storage_short(&self) -> bool {
         self.short_regions.read().count() > 0
     }
@@ -77,6 +84,7 @@ impl QuotaNews {
     pub(super) fn hear(&self, rooms: BTreeMap<DirId, Amount>) {
         self.has_met_any.fetch_or(!rooms.is_empty(), Relaxed);
         *self.posted.write() = rooms;
+        self.has_heard.store(true, Relaxed);
     }
 }
 

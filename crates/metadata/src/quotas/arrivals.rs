@@ -37,7 +37,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     });
 }
 
-/// A move between directories, in a cluster that has quotas.
+/// A move between directories, in a cluster that may have quotas.
 pub struct Arrival {
     from: GetLabel,
     to: GetLabel,
@@ -51,7 +51,7 @@ impl Arrival {
         let in_doubt_until = match admission {
             Admission::Unsettled(..) => Time::MAX,
             // A repeat finds its source gone, so its admission sees nothing to charge.
-            _ if from.dir.id != to.dir.id && node.quotas.has_quotas() => node.now(),
+            _ if from.dir.id != to.dir.id && node.quotas.may_have_quotas() => node.now(),
             _ => return None,
         };
         let [from, to] = [from, to].map(|it| GetLabel(it.dir.id, it.name.clone()));

@@ -10,12 +10,13 @@ use tidewater_namespace::shard::usage::{self, Label, UsageStep};
 use tidewater_namespace::shard::{Command, Output};
 use tidewater_net::Router;
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::{GroupId, RpcError, ShardId, call};
+use tidewater_protocol::{DirId, GroupId, Name, RpcError, ShardId, call};
 use tokio::time::{sleep, timeout};
 
 use super::outwait_intents;
-use super::subtrees::Subdirectories;
+use super::subtrees::{Subdirectories, Subdirectory};
 use crate::node::Node;
+use crate::reads::TIMEOUT;
 
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
 
@@ -86,22 +87,61 @@ async fn spread(node: &Node, shard: ShardId) -> Result<(), RpcError> {
     let labels: BTreeMap<_, _> = batch.iter().map(|it| (it.dir, &it.quotas)).collect();
     let mut subdirectories = Subdirectories::of(labels.keys().copied().collect());
     while let Some(page) = subdirectories.next_page(node).await? {
-        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-        for child in page {
-            let (dir, parent, quotas) = (child.id, child.parent, labels[&child.parent].clone());
-            let label = Label { dir, parent, quotas, time };
-            by_shard.entry(node.shards.of(dir)).or_default().push(label);
-        }
-        let send = async |(shard, labels): (ShardId, _)| {
-            let is_heeded = node.call_leader(shard.into(), &SendLabels(shard, labels)).await?;
-            is_heeded.then_some(()).ok_or(RpcError::Behind)
+        let label = |it: Subdirectory| Label {
+            dir: it.id,
+            parent: it.parent,
+            quotas: labels[&it.parent].clone(),
+            time,
         };
-        stream::iter(by_shard).map(Ok).try_for_each_concurrent(PARALLEL_SHARDS, send).await?;
+        send(node, page.into_iter().map(label).collect()).await?;
     }
     let spread = batch.iter().map(|it| (it.dir, it.generation)).collect();
     log(node, shard, UsageStep::Spread(spread)).await?;
     node.quotas.relabelled.notify_one();
     Ok(())
+}
+
+async fn send(node: &Node, labels: Vec<Label>) -> Result<(), RpcError> {
+    let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+    labels.into_iter().for_each(|it| by_shard.entry(node.shards.of(it.dir)).or_default().push(it));
+    let send = async |(shard, labels): (ShardId, _)| {
+        let is_heeded = node.call_leader(shard.into(), &SendLabels(shard, labels)).await?;
+        is_heeded.then_some(()).ok_or(RpcError::Behind)
+    };
+    stream::iter(by_shard).map(Ok).try_for_each_concurrent(PARALLEL_SHARDS, send).await
+}
+
+/// Whether any shard knows of a quota. It waits for an answer.
+pub async fn are_in_use(node: &Node) -> bool {
+    loop {
+        match super::sums::of_quotas(node, tidewater_protocol::Time::ZERO).await {
+            Ok(sums) => return !sums.quotas.is_empty(),
+            Err(_) => sleep(LOOK_PERIOD).await,
+        }
+    }
+}
+
+/// Sends their labels again to the directories on a page of the entries of `shard`, which this node leads. A label is spread
+/// only when it changes, so a shard that has gone back to a backup would keep its old ones for good.
+///
+/// A directory drops a label that is older than its last move, so these are dated after the mending of its parent.
+pub async fn mend_labels(
+    node: &Node,
+    shard: ShardId,
+    from: &Option<(DirId, Name)>,
+) -> Result<(), RpcError> {
+    let time = node.newest_time().await?;
+    node.bring_to(shard, time).await?;
+    node.read_until(shard, TIMEOUT, |_, _, now| Ok((now >= time).then_some(()))).await?;
+    outwait_intents(node, shard).await?;
+    let labels = node.rehearse_and_read(shard, |it, state, _| {
+        let mut labels = Vec::new();
+        for (parent, _, dir) in it.policies().listed_by(state, time, from)?.0 {
+            labels.push(Label { dir, parent, quotas: usage::account(state, parent)?.quotas, time });
+        }
+        Ok(labels)
+    });
+    send(node, labels.await?).await
 }
 
 /// Returns whether the step was heeded.

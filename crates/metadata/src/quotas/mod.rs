@@ -34,7 +34,7 @@ use std::sync::Arc;
 pub use admission::{Admission, QuotaNews, admit};
 pub use arrivals::Arrival;
 pub use authority::authorize_limits;
-pub use labelling::led;
+pub use labelling::{are_in_use, led, mend_labels};
 pub use listing::paths_of;
 pub use readers::MAX_LAG;
 pub use subtrees::Subdirectories;
