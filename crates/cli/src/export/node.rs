@@ -16,6 +16,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, Timespec, Timestamps, openat, renam
 use rustix::io::Errno;
 use tidewater_protocol::Access;
 
+use crate::import::acl;
 use crate::transfer::attributes::Attributes;
 
 const NS_PER_S: i64 = 1_000_000_000;
@@ -23,9 +24,10 @@ const NS_PER_S: i64 = 1_000_000_000;
 /// A new entry inherits one from its directory's default ACL. It would give its users the rights of the entry's group.
 const ACCESS_ACL: &str = "system.posix_acl_access";
 
-/// A draft's name is this, and so many random letters and digits.
-const DRAFT_PREFIX: &str = ".tidewater-";
-const DRAFT_LETTERS: usize = 6;
+/// A draft's name is this, and so many random letters and digits. Left-over drafts are removed by their names, so no
+/// person must choose one, as they might `.tidewater-config`.
+const DRAFT_PREFIX: &str = ".tidewater-draft-";
+const DRAFT_LETTERS: usize = 16;
 
 /// A local file, link or directory.
 pub struct Node(pub File);
@@ -53,7 +55,22 @@ impl Node {
     }
 
     pub fn has_acl(&self) -> io::Result<bool> {
-        Ok(self.xattr_names()?.iter().any(|it| it == ACCESS_ACL))
+        let names = self.xattr_names()?;
+        Ok(names.iter().any(|it| it == ACCESS_ACL) || self.plain_nfs4_acl(&names)?.is_some())
+    }
+
+    /// What its NFSv4 ACL should be, if that is among its attributes' `names`, and has inherited rights for named users.
+    fn plain_nfs4_acl(&self, names: &[OsString]) -> io::Result<Option<Vec<u8>>> {
+        if !names.iter().any(|it| it == acl::NFS4) {
+            return Ok(None);
+        }
+        Ok(xattr::get_deref(self.path(), acl::NFS4)?.and_then(|it| acl::nfs4_without_names(&it)))
+    }
+
+    /// Takes those rights away. Unlike those of a POSIX ACL, no mode need hold them back.
+    pub fn drop_named_nfs4_rights(&self) -> io::Result<()> {
+        let plain = self.plain_nfs4_acl(&self.xattr_names()?)?;
+        plain.map_or(Ok(()), |it| xattr::set_deref(self.path(), acl::NFS4, &it))
     }
 
     /// A path that leads to this very entry, for the calls that take no such descriptor.
@@ -75,13 +92,15 @@ impl Node {
         Ok((found.uid(), found.gid()) == (access.uid, access.gid)
             && (found.is_symlink() || mode_of(&found) == access.mode)
             && mtime_ns(&found) == wanted.times.mtime_ns.into()
-            && self.wrong_xattrs(wanted)?.is_empty())
+            && self.wrong_xattrs(wanted)?.is_empty()
+            && !self.has_acl()?)
     }
 
     /// Gives it the `wanted` attributes, and notes there what the file system cannot keep.
     /// At no moment is it open to anybody whom both its old and its new permissions shut out.
     pub fn set(&self, wanted: &mut Attributes) -> io::Result<()> {
         let (found, access, path) = (self.0.metadata()?, wanted.access, self.path());
+        self.drop_named_nfs4_rights()?;
         let wrong_xattrs = self.wrong_xattrs(wanted)?;
         let changes_hands = (found.uid(), found.gid()) != (access.uid, access.gid);
         let must_close = changes_hands || !wrong_xattrs.is_empty();

@@ -96,6 +96,7 @@ pub fn take(directory: &Node) -> io::Result<()> {
     if directory.0.metadata()?.uid() != own {
         chown(directory.path(), Some(own), None)?;
     }
+    directory.drop_named_nfs4_rights()?;
     directory.set_mode(TAKEN)
 }
 

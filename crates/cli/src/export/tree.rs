@@ -239,7 +239,11 @@ impl LocalTree {
         let directory = target.directory.clone();
         let create =
             |path: &Path| File::options().write(true).create_new(true).mode(0o600).open(path);
-        let (draft, mut file) = local_io(move || Draft::new(&directory, create)).await?;
+        let begin = move || {
+            let (draft, node) = Draft::new(&directory, |path| create(path).map(Node))?;
+            node.drop_named_nfs4_rights().map(|()| (draft, node.0))
+        };
+        let (draft, mut file) = local_io(begin).await?;
         let (mut pieces, mut written) = (pin!(read()), 0);
         while let Some(bytes) = pieces.try_next().await? {
             written += bytes.len() as u64;

@@ -43,34 +43,75 @@ fn posix(value: &[u8]) -> Option<u16> {
     Some((group & least(NAMED_USER)) << 3 | others & least(NAMED_USER))
 }
 
-/// The same for an ACL of RFC 7530, section 6.2.1, or `Some(None)` if it names nobody. A server shows
-/// such a one for every file.
-fn nfs4(mut value: &[u8]) -> Option<Option<u16>> {
+/// The attribute that holds an ACL of RFC 7530, section 6.2.1. A server shows one for every file.
+pub const NFS4: &str = "system.nfs4_acl";
+
+/// One entry of such an ACL.
+struct Ace<'a> {
+    kind: u32,
+    /// Whether it is only handed on to new entries.
+    is_inherit_only: bool,
+    rights: u32,
+    who: &'a [u8],
+    encoded: &'a [u8],
+}
+
+impl Ace<'_> {
+    fn all(mut value: &[u8]) -> Option<Vec<Ace<'_>>> {
+        const INHERIT_ONLY: u32 = 0x8;
+        fn word(value: &mut &[u8]) -> Option<u32> {
+            Some(u32::from_be_bytes(value.split_off(..4)?.try_into().ok()?))
+        }
+        let mut all = Vec::new();
+        for _ in 0..word(&mut value)? {
+            let start = value;
+            let [kind, flags, rights, len] = [(); 4].map(|()| word(&mut value));
+            let (kind, flags, rights, len) = (kind?, flags?, rights?, len? as usize);
+            let who = &value.split_off(..len.next_multiple_of(4))?[..len];
+            let encoded = &start[..start.len() - value.len()];
+            all.push(Ace {
+                kind,
+                is_inherit_only: flags & INHERIT_ONLY != 0,
+                rights,
+                who,
+                encoded,
+            });
+        }
+        Some(all)
+    }
+
+    fn is_named(&self) -> bool {
+        !matches!(self.who, b"OWNER@" | b"GROUP@" | b"EVERYONE@")
+    }
+}
+
+/// The bits that the group and others may keep without such an ACL, or `Some(None)` if it names nobody.
+fn nfs4(value: &[u8]) -> Option<Option<u16>> {
     const ALLOW: u32 = 0;
     const DENY: u32 = 1;
-    const INHERIT_ONLY: u32 = 0x8;
     /// The rights to read, write and run, beside their permission bits.
     const RIGHTS: [(u32, u16); 3] = [(0x1, 0o4), (0x2, 0o2), (0x20, 0o1)];
-    fn word(value: &mut &[u8]) -> Option<u32> {
-        Some(u32::from_be_bytes(value.split_off(..4)?.try_into().ok()?))
-    }
-    let (mut group, mut others, mut denied, mut names_somebody) = (0, 0, 0, false);
-    for _ in 0..word(&mut value)? {
-        let [kind, flags, rights, len] = [(); 4].map(|()| word(&mut value));
-        let (kind, flags, rights, len) = (kind?, flags?, rights?, len? as usize);
-        let who = &value.split_off(..len.next_multiple_of(4))?[..len];
-        let bits: u16 = RIGHTS.iter().filter(|it| rights & it.0 != 0).map(|it| it.1).sum();
-        let is_named = !matches!(who, b"OWNER@" | b"GROUP@" | b"EVERYONE@");
-        names_somebody |= is_named;
-        match (kind, who) {
-            _ if flags & INHERIT_ONLY != 0 => {}
+    let (all, mut group, mut others, mut denied) = (Ace::all(value)?, 0, 0, 0);
+    for ace in all.iter().filter(|it| !it.is_inherit_only) {
+        let bits: u16 = RIGHTS.iter().filter(|it| ace.rights & it.0 != 0).map(|it| it.1).sum();
+        match (ace.kind, ace.who) {
             (ALLOW, b"GROUP@") => group |= bits,
             (ALLOW, b"EVERYONE@") => others |= bits,
-            (DENY, _) if is_named => denied |= bits,
+            (DENY, _) if ace.is_named() => denied |= bits,
             _ => {}
         }
     }
+    let names_somebody = all.iter().any(Ace::is_named);
     Some(names_somebody.then_some(((group | others) & !denied) << 3 | others & !denied))
+}
+
+/// Such an ACL without what it says of named users and groups, if it says anything. One that cannot be understood becomes empty.
+pub fn nfs4_without_names(value: &[u8]) -> Option<Vec<u8>> {
+    let Some(mut all) = Ace::all(value) else { return Some(0u32.to_be_bytes().into()) };
+    let named = all.extract_if(.., |it| it.is_named() && !it.is_inherit_only).count();
+    let count = (all.len() as u32).to_be_bytes();
+    let parts = [&count[..]].into_iter().chain(all.iter().map(|it| it.encoded));
+    (named > 0).then(|| parts.flatten().copied().collect())
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@
 //! One thread walks the source ([`walk`]) and hands each entry to a task ([`entries`]). Both sides are
 //! reached from their directory, by descriptor or by id, so no symbolic link is followed on either.
 
-mod acl;
+pub mod acl;
 mod entries;
 mod links;
 mod losses;
