@@ -33,6 +33,57 @@ fn a_job_rewrites_a_file_that_fills_its_quota_and_loses_no_version() {
 }
 
 #[test]
+fn no_kind_of_write_gets_round_a_quota() {
+    check(0..3, two_sets(), async |shelf| {
+        let (root, alice) = (rationed(shelf).await, &user(shelf, WEST, 1).await);
+        alice.make_dir_all("/q/a/b", 0o755).await.unwrap();
+        put(alice, "/q/a/b/f", 60 * KB).await.and(put(alice, "/q/g", 10 * KB).await).unwrap();
+        for onto in [Onto::Replace, Onto::Overwrite] {
+            refused(save(alice, "/q/a/b/f", onto, 90 * KB + 1).await);
+        }
+        refused(save(alice, "/q/a/b/f", Onto::Append(None), 30 * KB + 1).await);
+        refused(put(root, "/q/h", 30 * KB + 1).await);
+        refused(alice.link("/q/a/b/f", "/q/h").await);
+
+        alice.make_dir_all("/0/d/e", 0o755).await.unwrap();
+        put(alice, "/0/d/e/f", 50 * KB).await.unwrap();
+        for (from, to) in [("/0/d/e/f", "/q/h"), ("/0/d/e/f", "/q/g"), ("/0/d", "/q/d")] {
+            refused(alice.rename(from, to).await);
+        }
+        alice.rename("/q/a/b", "/q/b").await.and(alice.rename("/q/b", "/q/a/b").await).unwrap();
+        alice.rename("/0/d/e/f", "/q/a/b/f").await.unwrap();
+        assert_eq!(usage(root, "/q").await.lasting().bytes, 60 * KB);
+        alice.rename("/q/a", "/1/a").await.unwrap();
+        refused(put(alice, "/q/h", 90 * KB + 1).await);
+        put(alice, "/q/h", 90 * KB).await.map_err(violation)
+    });
+}
+
+#[test]
+fn a_purge_spares_a_file_that_is_open_and_what_its_former_owner_asks_for() {
+    check(0..2, two_sets(), async |shelf| {
+        let (root, bob) = (rationed(shelf).await, &user(shelf, EAST, 2).await);
+        let purge =
+            |client, uid| Quotas::of(client).purge(PurgeScope::Everywhere, Some(uid), Time::MAX);
+        put(bob, "/q/given", 30 * KB).await.and(put(bob, "/q/given", KB).await).unwrap();
+        root.chown("/q/given", Some(1), None).await.unwrap();
+        assert_eq!(purge(bob, 2).await, Ok(0));
+
+        put(root, "/q/f", 60 * KB).await.unwrap();
+        shelf.client(WEST).sync().await.unwrap();
+        let reader = shelf.client(WEST).open("/q/f").await.unwrap();
+        root.remove("/q/f").await.unwrap();
+        assert_eq!(purge(root, 0).await, Ok(1));
+        assert_eq!(usage(root, "/q").await.history_bytes, 90 * KB);
+        drop(reader);
+        pass_s(10).await;
+        assert_eq!(purge(root, 0).await, Ok(0));
+        assert_eq!(usage(root, "/q").await.history_bytes, 30 * KB);
+        Ok(())
+    });
+}
+
+#[test]
 fn writers_that_race_for_one_name_all_have_room() {
     check(0..3, two_sets(), async |shelf| {
         let root = rationed(shelf).await;
