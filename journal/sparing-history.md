@@ -43,7 +43,7 @@ Only the client's rehearsal of which history would give way to which save could 
 - **A shortage stops every job that has rewritten more than its quota within the retention period**, at once and in every quota, until `quota purge`. A `host` cannot purge, so a job on a mount waits for its user or an admin. SQLite cannot roll back then, and so cannot even be read. Before, it purged its own history and went on.
 - Until then a quota does not bound the disks. At 20 GB/s, a day's history is 1.7 PB, or 0.6% of 300 PB. A small cluster reaches 85% much sooner.
 - Removing or replacing a stored file below a quota takes one more call in the primary, and in a cluster with any quota each removal reads its entry once more. Neither was timed. No write waits for a purge any more.
-- The first update of a file that a snapshot has needs room for the whole file.
+- The first update of a file that a snapshot has needs room for the whole file ([6062](bugs/6062-an-update-after-a-snapshot-is-charged-the-whole-file.md)).
 
 ## What is left
 
