@@ -58,5 +58,6 @@ fn a_deadlock_is_caught_with_one_file() {
 
 #[test]
 fn work_that_never_ends_is_caught() {
-    is_caught(Bug::GiveUpWithoutEnd, &["is not quiet", "GiveUp"]);
+    // The west passes each `GiveUp` on as an `Upkeep`.
+    is_caught(Bug::GiveUpWithoutEnd, &["is not quiet", "Upkeep"]);
 }

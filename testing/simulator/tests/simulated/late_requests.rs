@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{GroupId, ShardId};
+use tidewater_protocol::{GroupId, Method, ShardId};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Shape};
 use tidewater_simulator::sim::{Detail, Route, Side, Trouble, World};
@@ -35,6 +35,27 @@ fn a_write_that_has_timed_out_does_not_undo_that_of_another_client() {
         sleep(10 * SECOND).await;
         assert_eq!(second.client.get("/f").await, Ok("second".into()));
         Ok(())
+    });
+}
+
+/// Cluster time stands still without a majority, so each write asks to come after a time that is further in the cluster's future.
+#[test]
+fn writes_that_were_given_up_in_a_long_outage_do_not_hold_up_their_client_afterwards() {
+    check(async |cluster| {
+        let client = cluster.caller(EAST).await?.client.with_timeout(8 * SECOND);
+        client.put("/f", "first").await.map_err(Violation::of)?;
+        let voters = cluster.voters(GroupId::Coordinator);
+        let route = Route::one_way(Side::Rest, Side::of(voters.iter().map(|it| &it.machine)));
+        let censored = cluster.world.afflict(route, Trouble::Censorship(Method::Mutate));
+        voters[..2].iter().for_each(|node| node.machine.set_paused(true));
+        for _ in 0..10 {
+            assert!(client.put("/g", "lost").await.is_err());
+            sleep(4 * SECOND).await;
+        }
+        voters[..2].iter().for_each(|node| node.machine.set_paused(false));
+        cluster.world.mend(censored);
+        sleep(3 * SECOND).await;
+        client.put("/h", "later").await.map(drop).map_err(Violation::of)
     });
 }
 

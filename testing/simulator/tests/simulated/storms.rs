@@ -87,6 +87,16 @@ fn callers_who_catch_up_all_the_time_cost_the_primary_one_question_in_a_round_tr
 
 #[test]
 fn saves_that_failed_in_a_cut_are_given_up_a_few_at_a_time_and_once_each_when_it_heals() {
+    check_backlog_of_failed_saves(false);
+}
+
+/// Whatever waits for the west to catch up then fails, and would be tried again.
+#[test]
+fn they_are_given_up_even_if_their_region_cannot_catch_up() {
+    check_backlog_of_failed_saves(true);
+}
+
+fn check_backlog_of_failed_saves(loses_catch_ups: bool) {
     const SAVES: usize = 200;
     check(
         Shape { regions: 2, learners: 1, storage_nodes: 3, ..Shape::default() },
@@ -110,13 +120,18 @@ fn saves_that_failed_in_a_cut_are_given_up_a_few_at_a_time_and_once_each_when_it
             let in_cut = calls_during(cluster, WEST, &[Method::GiveUp], sleep(20_000 * MS)).await;
             assert!((SAVES..SAVES + 50).contains(&in_cut), "{in_cut} attempts in the cut");
 
-            // Whatever waits for the west to catch up now fails, and would be tried again.
-            cluster
-                .world
-                .afflict(Route::around(Side::Region(WEST)), Trouble::Censorship(Method::CatchUp));
+            if loses_catch_ups {
+                let censorship = Trouble::Censorship(Method::CatchUp);
+                cluster.world.afflict(Route::around(Side::Region(WEST)), censorship);
+            }
             cluster.world.mend(cut);
-            let given_up = calls_during(cluster, WEST, &[Method::GiveUp], sleep(20_000 * MS)).await;
+            let healing =
+                |region, method| calls_during(cluster, region, method, sleep(20_000 * MS));
+            let (given_up, catch_ups) =
+                tokio::join!(healing(WEST, &[Method::GiveUp]), healing(EAST, &[Method::CatchUp]));
             assert_eq!(given_up, SAVES);
+            // Storage nodes cause one now and then. If each save did, eight at a time would share one, which makes 25.
+            assert!(catch_ups <= 5, "{catch_ups} questions to the primary");
             Ok(())
         },
     );
