@@ -131,7 +131,7 @@ impl Detector {
     /// A connection that is seldom used knows no lag, so the client's slowest read counts too.
     pub fn silence_limit(&self, lag: Duration, now: Instant) -> Duration {
         let as_slow_as_any = self.slowest(Purpose::Read, now).min(MAX_USUAL_SILENCE);
-        as_slow_as_any.max(MAX_USUAL_SILENCE + LAGS_OF_SILENCE * lag)
+        as_slow_as_any.max(SILENCE_LIMIT + LAGS_OF_SILENCE * lag)
     }
 
     /// When to give the attempt up, unless more is heard of its node by then. That may have passed.

@@ -292,7 +292,7 @@ impl Link {
         let late_pong = state.lag.late_pong(Duration::ZERO);
         let is_busy = busy_until.is_some_and(|until| now < until + BUSY_COUNTS_FOR)
             || late_pong.is_some_and(|came| now < came + LATE_PONG_COUNTS_FOR);
-        if (is_busy || heard <= Some(last_sent)) && schedule.age() < BUSY_TIMEOUT {
+        if is_busy && schedule.age() < BUSY_TIMEOUT {
             return Some(Signs::None);
         }
         if heard > Some(last_sent) {

@@ -133,19 +133,13 @@ impl<P> Backlog<P> {
         let ((work, _), uid) = self.turns.uids.pop_first()?;
         self.turns.work = work;
         let line = self.lines.get_mut(&uid).expect("each turn is a line's");
-        static IS_ON: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-        let serves_newest = *IS_ON.get_or_init(|| std::env::var_os("TW_NEWEST").is_some())
-            && self.turns.serial % 4 == 0
-            && line.packets.front().is_some_and(|it| now - it.0 >= MAX_WAIT)
-            && line.packets.back().is_some_and(|it| now - it.0 < MAX_WAIT);
-        let next = if serves_newest { line.packets.pop_back() } else { line.packets.pop_front() };
-        let (came, calls, packet) = next.expect("no line is empty");
+        let (came, calls, packet) = line.packets.pop_front().expect("no line is empty");
         match line.packets.is_empty() {
             true => drop(self.lines.remove(&uid)),
             false => line.turn = self.turns.add(uid, work + u64::from(calls.max(1))),
         }
         let verdict = match now - came {
-            waited if waited < MAX_WAIT => Verdict::Serve { is_crowded: serves_newest || waited >= CROWDED_WAIT },
+            waited if waited < MAX_WAIT => Verdict::Serve { is_crowded: waited >= CROWDED_WAIT },
             _ => Verdict::Defer(self.book_return(uid, calls, now)),
         };
         self.pace.handle_verdict(verdict, calls, now);
