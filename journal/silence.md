@@ -1,6 +1,6 @@
 # Silence means a stall, never a queue
 
-Half of this rule is built: the servers' half. The clients' half was built, lost, and is only in the history. **[2306](bugs/2306-load-alone-got-writes-refused.md) is still open.**
+Half of this rule is built: the servers' half. The clients' half was built twice. The first lost. [The second](#patience-beside-the-backoff) nearly ends the collapse, came too late to be tested, and is only in the history too. **[2306](bugs/2306-load-alone-got-writes-refused.md) is still open.**
 
 ## The problem
 
@@ -50,6 +50,53 @@ Thousands served in each second of the flood, from its start:
 - b8b6e82a: 19, 1, 10, 19, 19, 45, 66, 51, 74, 114, then about 110 for 17 s, and 30 for good, with the primary down.
 - With the pools: 16, 0, 0, 0, 9, 41, 31, 28, 40, 39, then 20 to 90, and 35 at the end.
 
+## Patience beside the backoff
+
+"Wait about a second before a crowd pings, dials or leaves a node" deletes nothing. A silent node is left after 0.9 to 1.1 s, no late datagram has it pinged before 700 ms, and a deferred packet counts as one call of a port's round. The three were not measured apart.
+
+225,000 a second for 10 s over 37,500, which is three times the capacity of the four cores. The first two columns ran in turn. The others are single runs of earlier builds.
+
+| | b8b6e82a, three runs | Pools and patience, three runs | The same with no jitter | The pools alone, **as it is now** | Patience, and the newest packet first |
+|---|---|---|---|---|---|
+| Calls that failed | 19,717; 233,982; 546,702 | **1,067; 1,306**; 692,345 | 1,251 | 414,429 | 167,137 |
+| Writes unknown | 995; 15,569; 19,514 | **0; 0**; 14,003 | 0 | 5,312 | 23,173 |
+| Writes refused | 16; 34; 117 | **0; 0**; 1,254 | 0 | 222 | 1,185 |
+| Groups that changed their leader | 299; 246; 252 | 0; 0; 0 | 0 | 0 | 0 |
+| Thousands served a second, until the backlog is gone | 91; 73; 86 | 112; 109; 47 | 138 | 56 | 44 |
+| The same, in the flood's own 10 s | 107; 42; 31 | 47; 53; 2 | 56 | 3 | 25 |
+| Over after, s | never | 28; 27; never | 27 | never | never |
+| `status` names a node as down | yes | no | no | yes | yes |
+| The cores waited for their host, s | 9; 3; 1 | 37; 13; **104** | 1 | 2 | 6 |
+
+"Never" is 32 s or more. `check` was clean after the runs of the first two columns. In the third run with patience the host took cores away, so it may say little, but it does show that a collapse is still possible.
+**The pools alone serve less in a flood than b8b6e82a did**, in both of their runs, and leave fewer writes unknown than its median. Every run but the last column's had a second with next to nothing served at the onset, so none meets the aim of 80% throughout.
+
+Serving every fourth packet from the young end of a stale backlog did remove those seconds, and was far worse overall. We suppose that it slows the deferring, and that those who are served come straight back. It is in "Experiment: later pings and leaving beside the backoff, and the newest packet first".
+
+Patience also does not mend the row `onset`, with nine nodes on two cores: 597,638 calls failed or were never sent, and 2,040 writes ended as unknown, in one run.
+
+**What it lacks.** In the simulator three tests of `datagrams.rs` demand the old times: a new firewall costs two reads 1.4 to 1.5 s, and a paused node costs a client with no hedge saved 0.7 to 1.26 s. `a_client_that_makes_calls_outlives_every_node_that_it_began_with` fails too, which was not looked into. No test on real processes has run, nor the row `faults`.
+
+## The main job, and faults
+
+200,000 a second on 16 cores, in the same turns. The build with patience has all other changes of that day too.
+
+| | b8b6e82a | Pools and patience |
+|---|---|---|
+| `stat`, median, ms | 2.9; 2.9; 2.9 | 3.0; 3.2; **16** |
+| Its slowest 1% | 8.7; 5.3; 5.4 | 5.5; 10.2; **982** |
+| Bounds missed | 1; 0; 0 | 0; 8; 33 |
+| The metadata nodes' time for a call, µs | 38.9; 36.3; 39.3 | 39.4; 41.1; 43.5 |
+| The largest metadata node, MB | 1,878; 1,730; 1,807 | 2,165; 2,234; 2,191 |
+
+No call failed. The waits for the host are those of the table above, and fell mostly on the new build. So a cost of up to 6% in time for a call can be neither shown nor ruled out. A node takes about a fifth more memory, for a reason that was not looked into.
+
+With the pools alone, one run each:
+
+- `faults`: no call failed, and the longest wait was 645 ms. A write waited at most 276 ms beyond its round trip for a killed voter, 449 for a paused one and 545 for a slow one, against [318, 332 and 447](troubles-at-full-size.md). Lookups waited up to 190 ms, against 68.
+- `voters`: 5,961 moves a second, with no leader lost and none unknown. The review had 3,431, 1,916 and 2,116 on a busier machine.
+- `readers`: 2,288 MB a second, the other user's puts took 0.4 to 1.0 s, and `status` said OK.
+
 ## What limits it
 
 - **The load is short of cores too.** It used 24 to 26 of its 28, at 370 to 640 µs for each call served, against 31 in the main job. A client that is starved finds every node silent.
@@ -59,4 +106,4 @@ Thousands served in each second of the flood, from its start:
 
 **Our wrong guess** was that the review's run without pings, hedges and fall-backs stood for this design. That run kept the backoff, never left a node at all, and had four calls open for each client, where this has 64.
 
-**Not run:** the rows `write-flood`, `onset`, `calls`, `bytes`, `faults`, `starved`, `cold`, `cut` and `set-down`, and a flood under a limit on memory.
+**Not run:** the rows `write-flood`, `calls`, `bytes`, `starved`, `cold`, `cut` and `set-down`, and a flood under a limit on memory.
