@@ -32,5 +32,5 @@ Giving an empty directory its rights at once ended that, but the audit rightly d
 
 - A run in which no rights change makes a few more local calls for each directory. A run that shuts somebody out renames every entry below. Neither was timed.
 - Working directories below a renewed one are void, those of rightful users too.
-- A kill during the renewal can leave a directory that is only local with root's ownership, or under a draft's name. Nothing is deleted.
+- A kill during the renewal leaves directories taken until the next run ([6065](bugs/6065-a-killed-export-took-a-local-directory.md)), and between two renames one under a draft's name. Nothing is deleted.
 - LOCAL, a mount point and the directory that holds one keep their inodes. Whoever holds one of the first two open can go on listing its names, and the last stays usable as its own mode allows.

@@ -31,6 +31,10 @@ const TAKEN: u16 = STICKY | CLOSED;
 /// see the closed directory gain rights, and leave it closed if a file has been removed meanwhile.
 const MEANT_MODE: &str = "user.tidewater.unfinished";
 
+/// The attribute that has the owner and mode of a directory while it is taken only to be renewed. One that is only local has no
+/// original from which the run after a killed one could learn those.
+const FORMER_ACCESS: &str = "user.tidewater.former";
+
 /// Where the entries of a taken directory are gathered. Nobody else can reach it there, and the next run goes on with it.
 const SUCCESSOR: &str = ".tidewater-successor";
 
@@ -111,14 +115,21 @@ pub fn renew_tree(top: Arc<Node>, place: Option<(&Arc<Node>, &OsStr)>) -> io::Re
         if let Some(name) = level.subdirectories.pop() {
             let node = level.node.subdirectory(&name)?;
             let saved = Saved::of(&node)?;
+            saved.note_on(&node);
+            // From here on the mode tells the next run to go by that note.
+            node.set_mode(TAKEN)?;
             take(&node)?;
             below.push((Level::of(Arc::new(node))?, name, saved));
         } else if let Some((level, name, saved)) = below.pop() {
             let parent = below.last().map_or(&top, |it| &it.0);
-            saved.give_to(&*level.renew(&parent.node, &name)?)?;
+            saved.give_to(&*level.renew(&parent.node, &name, Some(&saved))?)?;
         } else {
             let Some((parent, name)) = place else { return Ok(top.node) };
-            return if is_mount(parent, name)? { Ok(top.node) } else { top.renew(parent, name) };
+            return if is_mount(parent, name)? {
+                Ok(top.node)
+            } else {
+                top.renew(parent, name, None)
+            };
         }
     }
 }
@@ -146,17 +157,23 @@ impl Level {
         Ok(Level { node, subdirectories, has_mount })
     }
 
-    /// Moves its entries to a new directory, which gets its `name` in `parent`.
-    fn renew(self, parent: &Arc<Node>, name: &OsStr) -> io::Result<Arc<Node>> {
+    /// Moves its entries to a new directory, which gets its `name` in `parent`. It stays as it is if one cannot be moved, as an
+    /// immutable file cannot.
+    fn renew(
+        self,
+        parent: &Arc<Node>,
+        name: &OsStr,
+        saved: Option<&Saved>,
+    ) -> io::Result<Arc<Node>> {
         let Level { node: old, has_mount: false, .. } = self else { return Ok(self.node) };
         make_closed(&old.path().join(SUCCESSOR))?;
         let new = old.subdirectory(SUCCESSOR.as_ref())?;
         take(&new)?;
-        for entry in fs::read_dir(old.path())? {
-            let name = entry?.file_name();
-            if name != SUCCESSOR {
-                move_entry(&old, &new, &name)?;
-            }
+        saved.inspect(|it| it.note_on(&new));
+        if let Err(error) = move_entries(&old, &new) {
+            move_entries(&new, &old)?;
+            fs::remove_dir(old.path().join(SUCCESSOR))?;
+            return if error.kind() == ErrorKind::PermissionDenied { Ok(old) } else { Err(error) };
         }
         // No directory can be renamed onto the one that it is in, so it stops beside that.
         let beside = |path: &Path| Ok(renameat(&old.0, SUCCESSOR, CWD, path)?);
@@ -168,6 +185,7 @@ impl Level {
 /// The attributes that a directory had before it was taken.
 struct Saved {
     metadata: Metadata,
+    access: Access,
     xattrs: Vec<(OsString, Vec<u8>)>,
 }
 
@@ -177,17 +195,38 @@ impl Saved {
         for name in directory.xattr_names()? {
             xattrs.extend(xattr::get_deref(directory.path(), &name)?.map(|value| (name, value)));
         }
-        Ok(Saved { metadata: directory.0.metadata()?, xattrs })
+        let note = xattrs.extract_if(.., |it| it.0 == FORMER_ACCESS).next();
+        let metadata = directory.0.metadata()?;
+        let mut access = access_of(&metadata);
+        if let Some((_, note)) = note.filter(|_| access.mode == TAKEN)
+            && let &[a, b, c, d, e, f] = &note[..]
+        {
+            let (uid, mode) = (u32::from_le_bytes([a, b, c, d]), u16::from_le_bytes([e, f]));
+            // A user can write such a note too, but must not give a directory away by it.
+            if [uid, geteuid().as_raw()].contains(&access.uid) {
+                access = Access { uid, mode, ..access };
+            }
+        }
+        Ok(Saved { metadata, access, xattrs })
     }
 
-    fn give_to(self, directory: &Node) -> io::Result<()> {
-        let (path, access) = (directory.path(), access_of(&self.metadata));
+    /// A file system without extended attributes keeps no note.
+    fn note_on(&self, directory: &Node) {
+        let note = [&self.access.uid.to_le_bytes()[..], &self.access.mode.to_le_bytes()].concat();
+        _ = xattr::set_deref(directory.path(), FORMER_ACCESS, &note);
+    }
+
+    fn give_to(&self, directory: &Node) -> io::Result<()> {
+        let (path, access) = (directory.path(), self.access);
         let (accessed, modified) = (self.metadata.accessed()?, self.metadata.modified()?);
         File::open(&path)?
             .set_times(FileTimes::new().set_accessed(accessed).set_modified(modified))?;
         chown(&path, Some(access.uid), Some(access.gid))?;
         self.xattrs.iter().try_for_each(|(name, value)| xattr::set_deref(&path, name, value))?;
-        directory.set_mode(access.mode)
+        directory.set_mode(access.mode)?;
+        // One that is left over has no effect beside that mode.
+        _ = xattr::remove_deref(&path, FORMER_ACCESS);
+        Ok(())
     }
 }
 
@@ -198,6 +237,16 @@ fn is_mount(directory: &Node, name: &OsStr) -> io::Result<bool> {
     let is_elsewhere = FileType::from_raw_mode(found.stx_mode.into()).is_dir()
         && makedev(found.stx_dev_major, found.stx_dev_minor) != directory.identity()?.0;
     Ok(is_elsewhere || found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
+fn move_entries(from: &Node, to: &Node) -> io::Result<()> {
+    for entry in fs::read_dir(from.path())? {
+        let name = entry?.file_name();
+        if name != SUCCESSOR {
+            move_entry(from, to, &name)?;
+        }
+    }
+    Ok(())
 }
 
 fn move_entry(from: &Node, to: &Node, name: &OsStr) -> io::Result<()> {
