@@ -7,10 +7,10 @@ use tidewater_protocol::permissions::{of_new_file, under_another_group, within};
 use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, Found};
 use tidewater_protocol::successors::{GetPresentAccess, Original};
-use tidewater_protocol::write::{Change, Condition, NewContents, Op, Removed, SetTime};
+use tidewater_protocol::write::{Change, Condition, NewContents, Op, Removed, SetTime, StreamEnd};
 use tidewater_protocol::{
-    Access, Contents, DIGESTS_XATTR, DirId, Entry, File, FsError, Time, Timed, XattrChange,
-    is_closed_to,
+    Access, Contents, DIGESTS_XATTR, DirId, Entry, File, FsError, Time, Timed, Version,
+    XattrChange, is_closed_to,
 };
 
 use crate::error::IsNo;
@@ -170,12 +170,40 @@ impl Client {
         replace: bool,
     ) -> Result<Option<Time>> {
         let restore = |to| Op::Restore { from: from.clone(), to, replace };
-        match self.plain().write_file_at(&Path::new(path)?, FsError::Invalid, None, restore).await {
+        let whole = match Box::pin(self.marked_though_whole(from)).await {
+            Err(Error::FsError(..)) => None,
+            found => found.map_err(Error::before_write)?,
+        };
+        let time = match self
+            .plain()
+            .write_file_at(&Path::new(&path)?, FsError::Invalid, None, restore)
+            .await
+        {
             no if no.is_no(FsError::NotFound) || (no.is_no(FsError::NotPermitted) && !replace) => {
-                Ok(None)
+                return Ok(None);
             }
-            restored => restored.map(Some),
+            restored => restored?,
+        };
+        if let Some(version) = whole {
+            // The file is back, so the restore has succeeded even if the mark stays.
+            drop(Box::pin(self.end_stream(&path, version, StreamEnd::Whole)).await);
         }
+        Ok(Some(time))
+    }
+
+    /// The `removed` version, if it is [cut short](File::cut_short) only because a mount has marked it before `job > file`
+    /// replaced it. A true prefix has had its mark since it was saved.
+    async fn marked_though_whole(&self, removed: &Removed) -> Result<Option<Version>> {
+        let at = async |time| self.at(time).lookup((removed.dir, &removed.name)).await;
+        let last = at(removed.until.previous()).await?;
+        let file = file_of(&last)?;
+        if file.cut_short.is_none() || !file_of(&at(removed.until).await?)?.is_overwrite {
+            return Ok(None);
+        }
+        let earlier = at(last.value.since.previous()).await?;
+        let earlier = file_of(&earlier)?;
+        Ok((earlier.cut_short.is_none() && earlier.version() == file.version())
+            .then(|| file.version()))
     }
 
     /// The permissions with which `original` comes back, given the `old` ones that it had.
