@@ -26,6 +26,7 @@ After a restart of a mount, open files and working directories gave `ENOTCONN` f
 | Two replacements wait, and the later one is killed | The earlier gives up as soon as the old mount no longer lies on it. Otherwise it would uncover a dead one |
 | The old process exits at the `umount`, and systemd takes that for the unit's end | The new one holds a copy of the old mount, which is in no tree, until it has told systemd |
 | Linux holds no mount between the two walks of an open | The old mount keeps itself busy meanwhile: [5404](bugs/5404-open-to-write-fails-at-the-moment-of-a-replacement.md) |
+| Linux calls a mount idle while it still saves for a job that has left. We missed this one | The old mount keeps itself busy for that too: [6064](bugs/6064-swap-after-a-mappers-exit-lets-mv-publish-zeros.md) |
 | A container's last close ends the old mount's connection before the release, and its output would stay marked | A mount that has left its mount point holds the output's file |
 
 `MNT_EXPIRE` unmounts only what has not been used since the last try. We use it for a mount of 0.3.0 alone, since a job that polls in a tight loop holds it off for ever.

@@ -16,9 +16,18 @@ const FUSECTL_MAGIC: FsWord = 0x6573_5543;
 
 /// Opens a file of the mount of `device`, which is `major:minor`. Root does not need `fusectl` to be mounted.
 pub fn open(device: &str, name: &str) -> io::Result<File> {
+    open_with(device, name, OFlags::WRONLY)
+}
+
+fn open_with(device: &str, name: &str, mode: OFlags) -> io::Result<File> {
     let path = format!("{}/{name}", device.trim_start_matches("0:"));
-    let within = |top: OwnedFd| openat(top, &path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
+    let within = |top: OwnedFd| openat(top, &path, mode | OFlags::CLOEXEC, Mode::empty());
     Ok(mounted().and_then(within).or_else(|_| within(mount_privately()?))?.into())
+}
+
+/// Whether the mount of `device` has yet to answer any request.
+pub fn has_requests(device: &str) -> io::Result<bool> {
+    Ok(io::read_to_string(open_with(device, "waiting", OFlags::RDONLY)?)?.trim() != "0")
 }
 
 /// Whether [`open`] can be expected to work.

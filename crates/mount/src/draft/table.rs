@@ -153,6 +153,13 @@ impl DraftTable {
         drafts
     }
 
+    /// Whether there are unsaved changes that no close will wait for, since they are a mapping's or their file has been released.
+    pub fn has_leavers(&self) -> bool {
+        let drafts = self.drafts.lock().all();
+        let is_released = |it: &Draft| !it.writers.lock().rules.has_opens();
+        drafts.iter().any(|it| it.is_dirty() && (it.may_have_changed_pages() || is_released(it)))
+    }
+
     /// Waits for the saves that are under way for mappings which have ended, if `uid` waits for those.
     pub async fn until_unmapped(&self, uid: u32) {
         let drafts: Vec<_> = self.mapped.lock().values().filter_map(Weak::upgrade).collect();

@@ -72,12 +72,17 @@ async fn connect(address: &str) -> Option<UnixStream> {
     stream.peer_cred().is_ok_and(|it| it.uid() == 0).then_some(stream)
 }
 
-/// Such a mount does not keep itself busy between the two walks of an open: see [`Succession`](super::Succession). So Linux
-/// is asked to unmount it only if nothing has used it for a moment.
-pub fn unmount_if_idle(directory: &Path) -> rustix::io::Result<()> {
+/// Such a mount does not keep itself busy between the two walks of an open, or while it saves a mapping that has ended: see
+/// [`Succession`](super::Succession). So Linux is asked to unmount it only if nothing has used it for a moment, and it has
+/// answered every request, as it does a release once that is saved.
+pub fn unmount_if_idle(directory: &Path, device: &str) -> rustix::io::Result<()> {
     match unmount(directory, UnmountFlags::EXPIRE) {
         Err(Errno::AGAIN) => std::thread::sleep(IDLE_FOR),
         outcome => return outcome,
     }
-    unmount(directory, UnmountFlags::EXPIRE)
+    match crate::fusectl::has_requests(device) {
+        Ok(true) => Err(Errno::BUSY),
+        Ok(false) => unmount(directory, UnmountFlags::EXPIRE),
+        Err(error) => Err(Errno::from_io_error(&error).unwrap_or(Errno::IO)),
+    }
 }

@@ -199,7 +199,7 @@ impl Predecessor {
             return Ok(Some(Hindrance::Other(why)));
         }
         let unmounted = match self.legacy {
-            Some(_) => legacy::unmount_if_idle(&self.directory),
+            Some(_) => legacy::unmount_if_idle(&self.directory, &self.device),
             None => unmount(&self.directory, UnmountFlags::empty()),
         };
         match unmounted {
