@@ -46,6 +46,9 @@ const UNASKED_BYTES: u64 = 2 << 20;
 /// job may open its result days before it writes to it. Any short time will do: this one spares quick writers a request.
 const FRESH_ID_AGE: Duration = Duration::from_secs(5);
 
+/// A file that is opened in an outage, and fills a span within this long, is taken to be closed in it too. A guess.
+const NEW_WRITER_AGE: Duration = Duration::from_secs(30);
+
 /// A file that is being written. Dropping it saves nothing, and gives back the room of what it has stored.
 #[must_use = "a file is saved only by `close`"]
 pub struct Writer {
@@ -82,6 +85,8 @@ pub struct Writer {
     waited_for_turn: Option<Duration>,
     /// When it was opened, unless its caller has chosen its id, and begins again by itself if that is too old.
     opened_at: Option<Instant>,
+    /// Whether the region had posted then that it is cut off.
+    was_opened_in_outage: bool,
 }
 
 impl Client {
@@ -142,6 +147,7 @@ impl Client {
             is_over_quota: false,
             waited_for_turn: None,
             opened_at: None,
+            was_opened_in_outage: false,
         })
     }
 
@@ -266,6 +272,7 @@ impl Writing<'_> {
             is_over_quota: false,
             waited_for_turn: None,
             opened_at: Some(Instant::now()),
+            was_opened_in_outage: self.client.shared.outlook.is_cut_off(),
         })
     }
 
@@ -542,8 +549,9 @@ impl Writer {
             self.upload.end_step(turn.map(|waited| self.waited_for_turn = Some(waited)))?;
         }
         if self.upload.is_unsent() {
-            // A job that has been at work for long may well close its file after the outage, and must not lose it now.
-            let is_new = self.opened_at.is_some_and(|it| it.elapsed() < self.client.timeout);
+            // A job that began before the outage, or has been at work for long, may well close its file after it.
+            let is_new = self.was_opened_in_outage
+                && self.opened_at.is_some_and(|it| it.elapsed() < NEW_WRITER_AGE);
             self.upload.begin_step()?;
             let ready = match self.upload.stays_unsent(bytes.len()).await {
                 Ok(false) => Box::pin(self.before_first_block(is_new)).await,
