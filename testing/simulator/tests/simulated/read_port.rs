@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all, try_join_all};
 use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::node::{AskCommitted, Status};
-use tidewater_protocol::planted::Bug;
+use tidewater_protocol::planted::{Bug, plant};
 use tidewater_protocol::read::{Found, List, Lookup, Scope, StatDir, When};
 use tidewater_protocol::vitals::{PortCounts, RoleStats, Vitals};
 use tidewater_protocol::{
@@ -241,7 +241,7 @@ fn a_held_read_never_finds_a_moved_directory_without_what_it_had_before_the_move
         limits: Default::default(),
         ..Shape::default()
     };
-    check_and_catch((Bug::ConfirmBeforeNewPath, "was never empty"), 0..3, shape, async |cluster| {
+    let scenario = async |cluster: &Cluster| {
         let (writer, map) = (cluster.caller(EAST).await?, cluster.map());
         let is_apart = |shard: &ShardId| {
             map.set_of((*shard).into(), map.primary)
@@ -299,7 +299,16 @@ fn a_held_read_never_finds_a_moved_directory_without_what_it_had_before_the_move
             Some(page) if page.entries.is_empty() => Err(Violation("/new was never empty".into())),
             _ => moved,
         }
-    });
+    };
+    check(0..12, shape.clone(), &scenario);
+    // On some seeds the port has given the batch up before it is confirmed, and the planted bug then has no say.
+    plant(Some(Bug::ConfirmBeforeNewPath));
+    let reports = (0..12).map(|seed| Cluster::run(seed, shape.clone(), &scenario).result);
+    let caught =
+        reports.filter(|it| it.as_ref().is_err_and(|why| why.0.contains("was never empty")));
+    let caught = caught.count();
+    plant(None);
+    assert!(caught >= 3, "only {caught} seeds catch the planted bug");
 }
 
 async fn stat_together(
