@@ -20,6 +20,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [giving-up-an-upload](giving-up-an-upload.md): how a refused upload gives its room back
 - [audit-of-the-refusals](audit-of-the-refusals.md): how each refusal is checked for its truth, and a second reading of the changed tests
 - [bound-attributes](bound-attributes.md): attributes that belong to one version's bytes, with nothing of S3 in a shard
+- [second-reading-after-0.3.0](second-reading-after-0.3.0.md): what the first fixes after that release broke, and the tests that they changed
 - [fixed-for-0.3.0](fixed-for-0.3.0.md): each symptom that the release ends, and what the fixes cost
 - [export-into-an-earlier-copy](export-into-an-earlier-copy.md): taking a directory from users who hold it open
 - [sparing-history](sparing-history.md): quotas that never purge, the ways round them, and what the next release can delete

@@ -8,7 +8,7 @@
 
 **Fix.** Nodes already post to their clients whether they are cut off, which only the mount heeded. Every writer now does, before its first block, and in `expect`. Good news costs no request.
 
-**What is refused, and what not.** A file that is being closed, one whose length was announced, and one that was opened in the cut, within the last 30 s ([6080](6080-an-upload-from-before-a-short-cut-was-lost.md)). A writer that is older may be a job that has computed for hours and will close after the cut, so it stores its blocks as before.
+**What is refused, and what not.** A file that is being closed, one whose length was announced, and one that was opened in the cut, within the last 30 s ([6080](6080-an-upload-from-before-a-short-cut-was-lost.md)). Any other may be a job that has computed for hours and will close after the cut, so it stores its blocks as before.
 
 **Options that lost.** To refuse every first block would let a cut of three seconds destroy such a job's output. To let a writer erase its own blocks without the primary would let it erase a saved file.
 

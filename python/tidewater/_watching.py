@@ -30,9 +30,15 @@ class Changes(Iterator[Change]):
     def __init__(self, watcher: _native.Watcher, directory: str) -> None:
         self._watcher, self._directory = watcher, directory
         self._batch: deque[Change] = deque()
-        self._is_in_place, self._check_at = False, 0.0
+        self._is_in_place, self._check_at, self._is_closed = False, 0.0, False
+
+    def close(self) -> None:
+        """Ends the iteration, as for a generator."""
+        self._is_closed = True
 
     def __next__(self) -> Change:
+        if self._is_closed:
+            raise StopIteration
         while not self._batch:
             batch = self._watcher.next_batch()
             self._batch.extend(Change(name=name, change=change, cursor=cursor) for name, change, cursor in batch)
