@@ -300,10 +300,10 @@ fn a_held_read_never_finds_a_moved_directory_without_what_it_had_before_the_move
             _ => moved,
         }
     };
-    check(0..12, shape.clone(), &scenario);
+    check(0..12, shape.clone(), scenario);
     // On some seeds the port has given the batch up before it is confirmed, and the planted bug then has no say.
     plant(Some(Bug::ConfirmBeforeNewPath));
-    let reports = (0..12).map(|seed| Cluster::run(seed, shape.clone(), &scenario).result);
+    let reports = (0..12).map(|seed| Cluster::run(seed, shape.clone(), scenario).result);
     let caught =
         reports.filter(|it| it.as_ref().is_err_and(|why| why.0.contains("was never empty")));
     let caught = caught.count();
