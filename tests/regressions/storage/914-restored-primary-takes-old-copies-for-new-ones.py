@@ -36,6 +36,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8, "--repair-grac
         c.signal(node, signal.SIGSTOP)
     c.start(*east)
     given(within(30, lambda: c.attempt("admin", "vouch", "--accept-loss", *east).returncode == 0), "cannot vouch")
+    c.run("admin", "go-alone")  # A primary of two regions that has restarted while the other is away waits for this.
     for n in range(5):
         c.run("put", "-", f"/new{n}", "--timeout", "60s", data=os.urandom(300_000))
     c.start(*west)
