@@ -13,3 +13,5 @@
 **Cost.** A primary of two regions that restarts whole while the other is away needs an operator. Writes still go on in a cut, and through a rolling restart in one.
 
 **Test.** `regions/5601-*.py`.
+
+A move of the primary restarts its nodes too, so a cut just at the end of a move also needs `go-alone`, as 2564's script showed. That refusal could be narrower: the process that enters an epoch knows that it was never off.

@@ -17,6 +17,8 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 1, "--rtt", 10) a
         for name in EAST:
             between(name)
         c.start(*EAST)
+        # A primary of two regions that has restarted while the other is away waits for this.
+        given(within(120, lambda: c.attempt("admin", "go-alone").returncode == 0), "the primary does not go alone")
         is_serving = lambda: c.attempt("put", "--replace", "-", "/first", data=b"x").returncode == 0
         given(within(120, is_serving), "the primary does not serve")
 

@@ -68,6 +68,8 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 2) as c:
         cut()
     given(is_cut.is_set(), "the cut was not made")
 
+    # A move restarts the west's nodes, and a primary of two regions that has restarted in a cut waits for this.
+    c.run("admin", "go-alone", region="west")
     c.run("put", "--replace", "-", "/f", data=b"new", region="west")
     for options in ([], ["--contents"]):
         synced = c.attempt("sync", *options, "--timeout", "5s", region="east").returncode
