@@ -3,6 +3,8 @@
 Jobs each rewrite a file of their own, by an absolute path. An open that is under way when the new mount goes on top fails with ESTALE.
 """
 
+# Needs 3 cores
+
 import multiprocessing
 import os
 import random

@@ -8,6 +8,8 @@ during the first hour. CONTROL=1 leaves that upload out.
 The hours pass on a fast clock, which a preloaded library gives to the cluster's one metadata node.
 """
 
+# Needs 3 cores
+
 import mmap
 import os
 import subprocess

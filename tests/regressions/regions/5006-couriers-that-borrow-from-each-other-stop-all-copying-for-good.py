@@ -10,6 +10,8 @@ A rolling restart of those nodes does the same. CONTROL=1 leaves out the pause.
 The policy only spares west's disks, and the holes only spare this machine's memory.
 """
 
+# Needs 3 cores
+
 import ctypes
 import os
 import signal

@@ -4,6 +4,8 @@ Instead: the west has two replica sets, and one node's syncs take 0.3 s. Directo
 client in the west finds a file under its new path, and after that under its old one. CONTROL=1 has no slow disk.
 """
 
+# Needs 3 cores
+
 import os
 import subprocess
 import time

@@ -5,6 +5,8 @@ the gateway's stack, and the process aborts under all its users. So does a `Dele
 CONTROL=1 uses a key of the same length with 6 parts.
 """
 
+# Needs 3 cores
+
 import os
 import subprocess
 
