@@ -7,7 +7,7 @@ finds other names in its next turn, for as long as the renames go on.
 CONTROL=1 has the same callers rename the links of another file.
 """
 
-# Needs 4 cores, since 64 callers rename without a pause.
+# Needs 12 cores, since 64 callers rename without a pause.
 import os
 import threading
 import time

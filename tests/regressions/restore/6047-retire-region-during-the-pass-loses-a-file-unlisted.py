@@ -5,7 +5,7 @@ command lists nothing, exits with 0 and says that the region can be switched off
 make the pass take its time, as a large tree does. CONTROL=1 waits for the pass first.
 """
 
-# Needs 6 cores, since 27 nodes take in 4,800 files.
+# Needs 12 cores, since 27 nodes take in 4,800 files.
 import os
 import shutil
 
