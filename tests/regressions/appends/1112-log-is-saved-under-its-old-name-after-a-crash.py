@@ -20,7 +20,7 @@ with Cluster("--regions", 2, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
         job = subprocess.Popen([sys.executable, "-c", JOB], **here)
         job.stdout.readline(), os.write(mover.stdin.fileno(), b"\n")
         deadline = time.monotonic() + 60
-        while c.attempt("stat", f"/{attempt}/log.1").returncode:
+        while c.attempt("cat", f"/{attempt}/log.1").returncode:  # `stat` would wait for a word from the west.
             given(time.monotonic() < deadline, "the rename does not arrive")
         c.mounts[west].kill(), c.mounts[west].wait(), job.communicate(), mover.communicate()
         # The periodic save may have come before the rename, or just after.
