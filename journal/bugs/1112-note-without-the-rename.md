@@ -10,3 +10,5 @@ and the renamed file kept the bytes that had been truncated.
 **Test.** `1112-log-is-saved-under-its-old-name-after-a-crash.py`.
 
 **Cost.** The note's format is now 3, and no other is read ([1113](1113-unreadable-note-passed-over.md)). A rename or removal of a log with unsaved lines writes its note twice more.
+
+The script watched for the rename with `stat`. Once that waited for word from the other region, the log was nearly always saved before the kill, and the script could not tell. It now uses `cat`.

@@ -74,7 +74,15 @@ pub async fn report(node: Arc<Node>) {
 
 /// Whether a region has too little room to keep more history than it must.
 pub fn is_short(region: &RegionHealth) -> bool {
-    region.used_bytes > region.capacity_bytes / 100 * MAX_USED_PERCENT
+    region.used_bytes > max_used_bytes(region)
+}
+
+pub fn room_until_short(region: &RegionHealth) -> u64 {
+    max_used_bytes(region).saturating_sub(region.used_bytes)
+}
+
+fn max_used_bytes(region: &RegionHealth) -> u64 {
+    region.capacity_bytes / 100 * MAX_USED_PERCENT
 }
 
 async fn is_storage_short(node: &Node) -> bool {

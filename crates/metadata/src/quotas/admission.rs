@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_namespace::{Shard, charge, chargeable, ending_place};
 use tidewater_net::Router;
-use tidewater_protocol::policy::RegionSet;
 use tidewater_protocol::quota::{Amount, Charge, HISTORY_IS_SPARED};
 use tidewater_protocol::txn::{Fact, Lock};
 use tidewater_protocol::write::{Advice, Mutation, Onto, Op, Outcome, RequestId};
@@ -26,12 +25,13 @@ use super::ledger::{
 use super::loans::SettleWrite;
 use super::readers::Silences;
 use super::reckoning::{self, Bid};
+use super::shortage::Shortage;
 use super::{LEDGER, ask, subtrees};
 use crate::node::Node;
 use crate::reads::TIMEOUT;
 
 /// For how long a write may use its grant. If its node dies, the room stays reserved for that long at most.
-const GRANT_LIFE: Duration = Duration::from_secs(10);
+pub(super) const GRANT_LIFE: Duration = Duration::from_secs(10);
 
 /// The ledger tells every metadata node how much room each quota has.
 #[derive(Serialize, Deserialize)]
@@ -47,8 +47,7 @@ call!(GetFacts => Vec<Fact>);
 #[derive(Default)]
 pub struct QuotaNews {
     posted: RwLock<BTreeMap<DirId, Amount>>,
-    /// See [`shortage`](super::shortage).
-    pub(super) short_regions: RwLock<RegionSet>,
+    pub(super) shortage: Shortage,
     /// Whether the ledger has posted since this node started.
     has_heard: AtomicBool,
     /// Whether it has ever met one. Until then it works out no charge, and the rules tell it if that was wrong.
@@ -70,10 +69,6 @@ impl QuotaNews {
     /// Unlike [`QuotaNews::has_quotas`], it takes no news for a yes.
     pub(super) fn may_have_quotas(&self) -> bool {
         self.has_quotas() || !self.has_heard.load(Relaxed)
-    }
-
-    pub(super) fn is_storage_short(&self) -> bool {
-        self.short_regions.read().count() > 0
     }
 
     /// The room that the ledger has last posted for `quota`.

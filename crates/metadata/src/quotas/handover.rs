@@ -2,8 +2,9 @@
 //!
 //! The node that admits a write remembers its reservation until the outcome is known, and a new ledger asks all nodes
 //! before it reads any sums. A node that has died leads nothing any more, so its writes are in those sums or never will be.
+//! One that is silent and still leads holds the new ledger up, until the grants that it may have are too old to be used.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_net::Router;
 use tidewater_protocol::quota::Amount;
-use tidewater_protocol::{DirId, NodeKind, Time, call};
+use tidewater_protocol::{DirId, NodeId, NodeKind, Time, call};
 
 use super::ledger::{Reservation, ReserveRoom};
 use crate::node::Node;
@@ -50,9 +51,10 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     });
 }
 
-/// The reservations of all the nodes that answer.
-pub async fn under_way(node: &Node) -> Reservations {
+/// The reservations of all the nodes that answer, and the nodes that do not.
+pub async fn under_way(node: &Node) -> (Reservations, BTreeSet<NodeId>) {
     let nodes: Vec<_> = node.map().nodes_in(node.region, NodeKind::Meta).map(|it| it.0).collect();
-    let lists = join_all(nodes.into_iter().map(|id| node.call_node(id, &ListReservations))).await;
-    lists.into_iter().flatten().flatten().collect()
+    let lists = join_all(nodes.iter().map(|&id| node.call_node(id, &ListReservations))).await;
+    let silent = nodes.iter().zip(&lists).filter(|it| it.1.is_err()).map(|it| *it.0).collect();
+    (lists.into_iter().flatten().flatten().collect(), silent)
 }

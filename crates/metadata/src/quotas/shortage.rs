@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tidewater_protocol::policy::RegionSet;
 use tidewater_protocol::volume::{Health, RegionHealth};
-use tidewater_protocol::{GroupId, RegionId};
-use tokio::time::sleep;
+use tidewater_protocol::{GroupId, RegionId, RpcError};
+use tokio::time::{Instant, sleep};
 
 use super::ask;
-use crate::holds::is_short;
+use super::ledger::{LOOK_PERIOD, TIMEOUT};
+use crate::holds::{is_short, room_until_short};
 use crate::node::Node;
 
 /// How often a node asks: as often as disks report, or seldom while every region is far from short.
@@ -18,28 +21,79 @@ const AMPLE_PERIOD: Duration = Duration::from_secs(10);
 /// A region is far from short if it can take this much more, which is a minute of the most that is written.
 const AMPLE_BYTES: u64 = 1 << 40;
 
+/// The most that a file's byte takes on a region's disks.
+const COPIES: u64 = 3;
+
+/// Writes may pass the mark unseen by one part in so many of a region. Else they would crawl just below it.
+const OVERSHOOT_PARTS: u64 = 50;
+
+/// What a node knows of the regions' room.
+#[derive(Default)]
+pub struct Shortage(Mutex<Known>);
+
+#[derive(Default)]
+struct Known {
+    short_regions: RegionSet,
+    /// How many bytes of files can be saved before a region is short. Nothing if that is far off, or unknown.
+    headroom: Option<u64>,
+    /// The bytes that this node has admitted in this period and the two before, which the last answer may lack.
+    unseen: [u64; 3],
+}
+
+impl Shortage {
+    pub fn is_on(&self) -> bool {
+        self.0.lock().short_regions.count() > 0
+    }
+
+    /// Waits until the writes before this one of so many `bytes` are known not to have made a region short, or to have.
+    /// One job can fill the last tenth of a small cluster between two reports of its disks.
+    pub async fn pace(&self, bytes: u64) -> Result<(), RpcError> {
+        let deadline = Instant::now() + TIMEOUT;
+        while !self.is_on() && !self.0.lock().admit(bytes) {
+            if Instant::now() >= deadline {
+                return Err(RpcError::Behind);
+            }
+            sleep(LOOK_PERIOD).await;
+        }
+        Ok(())
+    }
+}
+
+impl Known {
+    fn admit(&mut self, bytes: u64) -> bool {
+        let unseen = self.unseen.into_iter().fold(0, u64::saturating_add);
+        let fits = self.headroom.is_none_or(|it| unseen <= it);
+        if fits {
+            self.unseen[0] = self.unseen[0].saturating_add(bytes);
+        }
+        fits
+    }
+}
+
 /// A region of whose disks none answers stays as it was, and so do all while the registry gives no answer.
 pub async fn watch(node: Arc<Node>) {
     let mut period = PERIOD;
     loop {
         sleep(std::mem::replace(&mut period, PERIOD)).await;
-        if !node.quotas.has_quotas() {
-            continue;
-        }
-        let Ok(regions) = ask(&node, GroupId::Registry, &Health).await else { continue };
-        let (map, mut short) = (node.map(), node.quotas.short_regions.write());
+        let answer = match node.quotas.has_quotas() {
+            true => ask(&node, GroupId::Registry, &Health).await.ok(),
+            false => None,
+        };
+        let (map, mut known) = (node.map(), node.quotas.shortage.0.lock());
+        known.unseen = [0, known.unseen[0], known.unseen[1]];
+        let Some(regions) = answer else { continue };
         let of = |id: RegionId| regions.get(usize::from(id.0)).filter(|it| it.capacity_bytes > 0);
-        let was_short = *short;
-        *short = map
+        let was_short = known.short_regions;
+        known.short_regions = map
             .region_ids()
             .filter(|&id| of(id).map_or(was_short.contains(id), is_short))
             .collect();
-        let is_ample = |it: &RegionHealth| {
-            !is_short(&RegionHealth {
-                used_bytes: it.used_bytes.saturating_add(AMPLE_BYTES),
-                ..it.clone()
-            })
+        let is_ample = |it: &RegionHealth| room_until_short(it) >= AMPLE_BYTES;
+        let headroom = |it: &RegionHealth| {
+            room_until_short(it).max(it.capacity_bytes / OVERSHOOT_PARTS) / COPIES
         };
+        known.headroom =
+            map.region_ids().filter_map(of).filter(|it| !is_ample(it)).map(headroom).min();
         if map.region_ids().all(|id| of(id).is_some_and(is_ample)) {
             period = AMPLE_PERIOD;
         }

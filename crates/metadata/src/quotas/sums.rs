@@ -1,14 +1,15 @@
 //! Adding up what the shards have counted, with one call to each replica set of this region.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewater_namespace::shard::usage::{self, Total};
 use tidewater_net::Router;
+use tidewater_protocol::codec::Added;
 use tidewater_protocol::quota::{OwnerPage, Usage};
-use tidewater_protocol::{Call, DirId, RpcError, ShardId, Time, call};
+use tidewater_protocol::{Call, DirId, NodeId, RpcError, ShardId, Time, call};
 use tokio::task::yield_now;
 
 use crate::node::Node;
@@ -35,6 +36,9 @@ pub struct Sums {
     pub times: BTreeMap<ShardId, Time>,
     /// Whether a shard has rows that it has not counted.
     pub is_counting: bool,
+    /// Who led the shards meanwhile, in the primary. Only they can have writes under way that are not in the sums.
+    #[serde(default, with = "Added::<990>")]
+    pub leaders: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -66,8 +70,10 @@ impl Sums {
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, async |node: Arc<Node>, _, SumQuotas(shards, seen)| {
+        let leaders = || shards.iter().filter_map(|&it| node.host.leader(it.into()));
+        let mut sums = Sums { leaders: leaders().collect(), ..Sums::default() };
         catch_up(&node, &shards, seen).await?;
-        let mut sums = Sums::default();
+        sums.leaders.extend(leaders());
         for shard in shards {
             let (time, is_counted, totals) = node.read(shard, |it, state, now| {
                 Ok((it.safe_time(now), usage::is_counted(state)?, usage::totals(state)?))
@@ -102,6 +108,7 @@ pub async fn of_quotas(node: &Node, seen: Time) -> Result<Sums, RpcError> {
     let mut sums = Sums::default();
     for part in ask_each_set(node, |shards| SumQuotas(shards, seen)).await? {
         sums.times.extend(part.times);
+        sums.leaders.extend(part.leaders);
         sums.is_counting |= part.is_counting;
         part.quotas.into_iter().for_each(|(quota, sum)| sums.add(quota, sum));
     }

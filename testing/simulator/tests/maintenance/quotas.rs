@@ -17,7 +17,7 @@ use tidewater_protocol::write::Change;
 use tidewater_protocol::{Entry, GroupId, RegionId, Role, ShardId};
 use tidewater_simulator::cluster::{Shape, TIMEOUT};
 use tidewater_simulator::faults::{Fault, Nemesis};
-use tidewater_simulator::sim::Death;
+use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 
 use crate::shelf::violation;
 use crate::snapshots::{fails_with, forgetful, until_no_block_is_left};
@@ -414,6 +414,73 @@ fn a_new_ledger_gives_out_no_room_that_the_last_one_has_reserved() {
         slow.iter().for_each(|it| it.machine.set_disk_latency(0..=1));
         ledger.start();
         assert!(counted(root).await.iter().all(|it| it.usage.bytes == 1000));
+        Ok(())
+    });
+}
+
+/// A quota with room for one file, whose directories `/q/0` and `/q/1` are on the shards of those numbers.
+async fn quota_on_two_sets(shelf: &Shelf<'_>) -> Outcome {
+    limit(shelf.client(EAST), "/q", 1000, 100).await;
+    let caller = shelf.cluster.caller_as(EAST, Role::Admin).await?;
+    for shard in 0..2 {
+        caller.mkdir_on(&format!("/{shard}{shard}"), ShardId(shard)).await?;
+        caller.must(format!("mv /{shard}{shard} /q/{shard}")).await?;
+    }
+    counted(shelf.client(EAST)).await;
+    Ok(())
+}
+
+#[test]
+fn a_new_ledger_waits_for_a_leader_that_it_cannot_hear() {
+    check(0..4, Shape { sets: 2, ..shape(1, 3) }, async |shelf| {
+        let (root, cluster) = (shelf.client(EAST), shelf.cluster);
+        quota_on_two_sets(shelf).await?;
+        let ledger = cluster.leader(ShardId(0).into()).await?;
+        let unheard = cluster.leader(ShardId(1).into()).await?;
+        let [first, slow] = [0, 1].map(|shard| cluster.voters(ShardId(shard).into()));
+        slow.iter().for_each(|it| it.machine.set_disk_latency(2500..=2500));
+        let fill_again = async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            let sides =
+                (Side::of(first.iter().map(|it| &it.machine)), Side::of([&unheard.machine]));
+            let cut = shelf.world.afflict(Route::between(sides.0, sides.1), Trouble::Cut);
+            ledger.machine.stop(Death::Kill);
+            let mend = async {
+                pass_s(4).await;
+                slow.iter().for_each(|it| it.machine.set_disk_latency(0..=1));
+                shelf.world.mend(cut);
+            };
+            join(put(root, "/q/0/f", 1000), mend).await
+        };
+        _ = join(put(root, "/q/1/f", 1000), fill_again).await;
+        ledger.start();
+        assert_eq!(usage(root, "/q").await.bytes, 1000);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_ledger_that_was_deposed_in_a_pause_gives_out_no_room() {
+    check(0..8, Shape { sets: 2, ..shape(1, 3) }, async |shelf| {
+        let (root, cluster) = (shelf.client(EAST), shelf.cluster);
+        quota_on_two_sets(shelf).await?;
+        // So the second shard's leader knows where the ledger is.
+        put(root, "/q/1/empty", 0).await.unwrap();
+        pass_s(2).await;
+        let ledger = cluster.leader(ShardId(0).into()).await?;
+        let voters = cluster.voters(ShardId(0).into());
+        let peers = voters.iter().filter(|it| it.id != ledger.id).map(|it| &it.machine);
+        let route = Route::between(Side::of([&ledger.machine]), Side::of(peers));
+        let cut = shelf.world.afflict(route, Trouble::Cut);
+        ledger.machine.set_paused(true);
+        pass_s(3).await;
+        put(root, "/q/0/f", 1000).await.unwrap();
+        let resume = async {
+            tokio::time::sleep(Duration::from_millis(shelf.world.seed() * 3)).await;
+            ledger.machine.set_paused(false);
+        };
+        refused(join(put(root, "/q/1/f", 1000), resume).await.0);
+        shelf.world.mend(cut);
         Ok(())
     });
 }

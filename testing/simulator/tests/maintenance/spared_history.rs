@@ -161,6 +161,21 @@ fn history_counts_while_a_region_is_short_of_room() {
 }
 
 #[test]
+fn a_job_that_rewrites_faster_than_disks_report_leaves_room_for_others() {
+    check(0..2, Shape { disk_bytes: 8 << 20, ..shape(1, 3) }, async |shelf| {
+        let root = shelf.client(EAST);
+        limit(root, "/q", 500 * KB, 100).await;
+        pass_s(2).await;
+        let mut saved = Ok(());
+        while saved.is_ok() {
+            saved = put(root, "/q/f", 200 * KB).await;
+        }
+        refused(saved);
+        put(root, "/0/anothers", 200 * KB).await.map_err(violation)
+    });
+}
+
+#[test]
 fn several_saves_are_let_through_only_if_each_will_fit() {
     check(0..1, shape(1, 3), async |shelf| {
         let root = rationed(shelf).await;
