@@ -8,7 +8,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::layer::Change;
-use crate::run::{Head, Packer, Segment};
+use crate::run::{Packer, Segment};
 use crate::{KvError, Scan};
 
 #[derive(Clone, Default)]
@@ -29,8 +29,8 @@ pub struct Position(usize, usize);
 
 impl Front {
     /// One that covers nothing yet.
-    pub fn before(head: &Head) -> Front {
-        Front { end: Some(Bytes::copy_from_slice(head)), ..Front::default() }
+    pub fn before(first: &[u8]) -> Front {
+        Front { end: Some(Bytes::copy_from_slice(first)), ..Front::default() }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -65,6 +65,13 @@ impl Front {
     pub fn rows_from(&self, key: &[u8]) -> usize {
         let Position(segment, row) = self.seek(key);
         self.segments[segment..].iter().map(Segment::rows).sum::<usize>() - row
+    }
+
+    /// About how much of its size is of the rows from `key` on.
+    pub fn bytes_from(&self, key: &[u8]) -> usize {
+        let Position(segment, row) = self.seek(key);
+        let passed = self.segments.get(segment).map_or(0, |it| it.size_bytes() * row / it.rows());
+        self.segments[segment..].iter().map(Segment::size_bytes).sum::<usize>() - passed
     }
 
     /// The same with one more segment, of the `rows` that the store has from its end on.

@@ -15,7 +15,7 @@
 //!    `cells` is a shortcut to a machine's settings.
 //! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `row`, `run` and
 //!    `front` are what it holds, and `tables` what it need not. `resident` and `rehearsal` avoid waiting for the disk.
-//!    `detached` lets it scan without holding up the writer.
+//!    `detached` lets it scan without holding up the writer. `queue` keeps the heads of queues in memory.
 //! 4. `disk`: the real store, on fjall. `damage` says what becomes of files that are wrong, and
 //!    `sectors` tells those from a disk that fails. `room` is how full that disk is.
 
@@ -28,6 +28,7 @@ mod front;
 mod layer;
 mod order;
 mod overlay;
+mod queue;
 mod records;
 mod rehearsal;
 mod resident;

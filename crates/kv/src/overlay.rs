@@ -6,9 +6,11 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::{Bytes, BytesMut};
 
+use crate::cache::Key;
 use crate::cells::Cells;
 use crate::detached::Detached;
 use crate::layer::{Change, Layer};
+use crate::queue::Window;
 use crate::records::RecordId;
 use crate::run::{Head, head_of};
 use crate::stored::{Stored, Wanted, successor};
@@ -136,6 +138,20 @@ impl Overlay {
             .then(|| covered(Box::new(std::iter::empty()), layers, from, Some(to)))
     }
 
+    /// The rows of a queue, through its `window` as far as that reaches, and then from `rest`.
+    pub(crate) fn scan_window<'a>(
+        &'a self,
+        window: Arc<Window>,
+        (from, to): (&[u8], &[u8]),
+        rest: &'a dyn State,
+    ) -> Scan<'a> {
+        let (end, to) = (Key::from_slice(window.end()), Key::from_slice(to));
+        let stored = Box::new(window.rows(from).map(Ok));
+        let near = covered(stored, [&self.flushing, &self.dirty], from, Some(&end));
+        let beyond = (end < to).then_some((end, to)).into_iter();
+        Box::new(near.chain(beyond.flat_map(|(end, to)| rest.scan(&end, &to))))
+    }
+
     fn unflushed(&self, from: &[u8], to: &[u8]) -> impl Iterator<Item = Change<'_>> {
         self.dirty.range(from, Some(to)).chain(self.flushing.range(from, Some(to)))
     }
@@ -182,6 +198,13 @@ impl State for Overlay {
 
     fn scan_since(&self, from: &[u8], to: &[u8], time: u64) -> Scan<'_> {
         self.scan_unflushed(from, to, time).unwrap_or_else(|| self.scan(from, to))
+    }
+
+    fn scan_queue(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        match self.below.load_window(from.min(to), to) {
+            Ok(window) => self.scan_window(window, (from, to), self),
+            Err(fault) => Box::new(std::iter::once(Err(fault))),
+        }
     }
 
     fn write(&mut self, key: &[u8], write: Write) {

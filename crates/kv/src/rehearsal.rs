@@ -3,7 +3,7 @@
 //! A [reader](crate::resident) stops at its first miss. A *rehearsal* goes on as if the row were absent, and its result
 //! is thrown away if it missed any. So one round finds all the misses that do not depend on each other.
 //!
-//! No cache here holds a scan outside a run. Its first rows are read once without the lock, which brings their blocks
+//! No cache here holds a scan outside a run or the head of a queue. Its first rows are read once without the lock, which brings their blocks
 //! into the store's own cache, and the next round may then scan the store.
 
 use std::cell::RefCell;
@@ -77,6 +77,17 @@ impl State for Round<'_> {
             return self.overlay.scan(from, to);
         }
         Box::new(self.want(Wanted::Scan(from.into(), Bytes::copy_from_slice(to))).into_iter())
+    }
+
+    fn scan_queue(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        let start = from.min(to);
+        match self.overlay.below.windows.get(start, to) {
+            Ok(window) => self.overlay.scan_window(window, (from, to), self),
+            Err(_) => {
+                let wanted = Wanted::Queue(start.into(), Bytes::copy_from_slice(to));
+                Box::new(self.want(wanted).into_iter())
+            }
+        }
     }
 
     fn write(&mut self, _: &[u8], _: Write) {

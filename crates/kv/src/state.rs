@@ -52,6 +52,12 @@ pub trait State {
         self.scan(from, to)
     }
 
+    /// Like [`State::scan`], for the head of a queue: a reader who comes back to the same `to`, with a `from` that seldom
+    /// goes back, and mostly wants few rows. Those are kept in memory for good, so `to` must be one of a few constants.
+    fn scan_queue(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        self.scan(from, to)
+    }
+
     /// Changes what is at `key`.
     fn write(&mut self, key: &[u8], write: Write);
 

@@ -22,6 +22,8 @@ enum Step {
     Put(Bytes, Bytes),
     Delete(Bytes),
     Read(Bytes, Bytes),
+    /// Reads so many rows of the queue, from a key on.
+    Peek(Bytes, usize),
     /// Takes the next of a flush's four steps: begin, write, tell the cache and end.
     Flush,
     Freeze,
@@ -36,12 +38,23 @@ fn key() -> impl Strategy<Value = Bytes> {
     prop_oneof![4 => short, 9 => in_run, 1 => Just(vec![7; 400])].prop_map(Bytes::from)
 }
 
+/// The queue's keys end here.
+const QUEUE_END: &[u8] = &[9, 40];
+
+fn queued_key() -> impl Strategy<Value = Bytes> {
+    (0..44u8).prop_map(|place| vec![9, place].into())
+}
+
 fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         3 => (key(), key()).prop_map(|(key, value)| Step::Put(key, value)),
         2 => key().prop_map(Step::Delete),
         4 => (key(), key()).prop_map(|(from, to)| Step::Read(from, to)),
-        3 => Just(Step::Flush),
+        3 => (queued_key(), any::<u8>(), 0..2000usize)
+            .prop_map(|(key, byte, len)| Step::Put(key, vec![byte; len].into())),
+        1 => queued_key().prop_map(Step::Delete),
+        3 => (queued_key(), 0..12usize).prop_map(|(from, rows)| Step::Peek(from, rows)),
+        4 => Just(Step::Flush),
         1 => Just(Step::Freeze),
         1 => (0xfe..=0xffu8).prop_map(Step::Detach),
     ]
@@ -110,6 +123,15 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
                     state.keep_note(head, &|| rows.clone());
                 }
             }
+            Step::Peek(from, rows) => {
+                let peek =
+                    |it: &dyn State| all(Box::new(it.scan_queue(&from, QUEUE_END).take(rows)));
+                let mut rehearsal = Rehearsal::default();
+                let found = (0..rows % 4).find_map(|_| {
+                    rehearsal.run(&state, peek).map_err(|it| it.fetch().unwrap()).ok()
+                });
+                assert_eq!(found.unwrap_or_else(|| peek(&state)), peek(&model));
+            }
             Step::Flush => {
                 match flushes % 4 {
                     0 => changes = Some(state.begin_flush(flushes)),
@@ -155,7 +177,7 @@ proptest! {
     #[test]
     fn an_overlay_is_a_map(
         cache_bytes in prop_oneof![0..2000u64, 0..20_000u64, Just(1 << 20)],
-        steps in vec(step(), 0..400),
+        steps in vec(step(), 0..640),
     ) {
         check(cache_bytes, steps);
     }
@@ -212,6 +234,31 @@ fn a_fetch_fills_the_cache_unless_a_flush_overtakes_it() {
         read(&state).unwrap_err().fetch().unwrap();
         assert_eq!(read(&state).ok(), Some(Some("new".into())));
     }
+}
+
+#[test]
+fn the_head_of_a_queue_stays_in_memory_unless_a_flush_overtakes_its_fetch() {
+    let directory = TempDir::new().unwrap();
+    let slow = Arc::new(Slow { store: open(&directory), overtaking: Mutex::default() });
+    let mut state = Overlay::new(slow.clone(), Arc::new(Cache::new(0)), PREFIX.into());
+    let first = |state: &Overlay| {
+        Rehearsal::default()
+            .run(state, |it| it.scan_queue(b"q", b"r").next().map(|it| it.unwrap().0))
+    };
+
+    let miss = first(&state).unwrap_err();
+    state.write(b"q2", Write::Put(b""));
+    *slow.overtaking.lock() = Some(state.begin_flush(0));
+    miss.fetch().unwrap();
+    state.end_flush();
+    first(&state).unwrap_err().fetch().unwrap();
+    assert_eq!(first(&state).ok(), Some(Some("q2".into())));
+
+    state.write(b"q1", Write::Put(b""));
+    *slow.overtaking.lock() = Some(state.begin_flush(1));
+    slow.after_reading(());
+    state.end_flush();
+    assert_eq!(first(&state).ok(), Some(Some("q1".into())));
 }
 
 #[test]

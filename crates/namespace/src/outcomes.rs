@@ -234,7 +234,7 @@ fn expired(
     state: &dyn State,
     now: Time,
 ) -> Result<impl Iterator<Item = Result<RequestId, KvError>>, KvError> {
-    let rows = PAGES.scan(state, &(), &PRUNED.load(state)?);
+    let rows = PAGES.queue(state, &(), &PRUNED.load(state)?);
     Ok(due_keys(rows, move |bound| is_past_horizon(bound, now)))
 }
 

@@ -146,10 +146,19 @@ impl<K: Key, V: Value> Table<K, V> {
         prefix: &P,
         from: &F,
     ) -> impl Iterator<Item = Result<(K, V), KvError>> + use<'a, K, V, P, F> {
-        let mut start = self.encode(prefix);
-        let end = successor(&start);
-        from.write(&mut start);
+        let (start, end) = self.range(prefix, from);
         state.scan(&start, &end).map(|row| row.and_then(Self::decode_row))
+    }
+
+    /// Like [`Table::scan`], where the rows that begin with `prefix` are a queue. See [`State::scan_queue`].
+    pub fn queue<'a, P: Key, F: Key>(
+        &self,
+        state: &'a dyn State,
+        prefix: &P,
+        from: &F,
+    ) -> impl Iterator<Item = Result<(K, V), KvError>> + use<'a, K, V, P, F> {
+        let (start, end) = self.range(prefix, from);
+        state.scan_queue(&start, &end).map(|row| row.and_then(Self::decode_row))
     }
 
     /// Like [`Table::scan`], where no row that is wanted was written by `time`. See [`State::scan_since`].
@@ -160,9 +169,7 @@ impl<K: Key, V: Value> Table<K, V> {
         from: &F,
         time: Time,
     ) -> impl Iterator<Item = Result<(K, V), KvError>> + use<'a, K, V, P, F> {
-        let mut start = self.encode(prefix);
-        let end = successor(&start);
-        from.write(&mut start);
+        let (start, end) = self.range(prefix, from);
         state.scan_since(&start, &end, time.0).map(|row| row.and_then(Self::decode_row))
     }
 
@@ -207,6 +214,14 @@ impl<K: Key, V: Value> Table<K, V> {
             page.rows.extend(describe(key, value)?);
         }
         Ok(())
+    }
+
+    /// The keys that begin with `prefix`, from the first whose further parts reach `from`.
+    fn range(&self, prefix: &impl Key, from: &impl Key) -> (KeyBytes, Vec<u8>) {
+        let mut start = self.encode(prefix);
+        let end = successor(&start);
+        from.write(&mut start);
+        (start, end)
     }
 
     fn decode_row((mut key, value): (Bytes, Bytes)) -> Result<(K, V), KvError> {

@@ -176,7 +176,12 @@ impl Shard {
                 single,
             })
         };
-        HELD.scan(state, &(), &from.map(key)).take(HeldVersion::BATCH).map(describe).collect()
+        match from {
+            None => HELD.queue(state, &(), &()).take(HeldVersion::BATCH).map(describe).collect(),
+            Some(it) => {
+                HELD.scan(state, &(), &key(it)).take(HeldVersion::BATCH).map(describe).collect()
+            }
+        }
     }
 
     /// Whether a directory that has been removed is still kept.

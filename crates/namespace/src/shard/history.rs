@@ -645,7 +645,7 @@ fn ended_by(
     state: &dyn State,
     time: Time,
 ) -> Result<impl Iterator<Item = Result<Ended, KvError>>, KvError> {
-    Ok(due_keys(ENDED.scan(state, &(), &begins(state)?), move |ended| ended.0 <= time))
+    Ok(due_keys(ENDED.queue(state, &(), &begins(state)?), move |ended| ended.0 <= time))
 }
 
 pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), KvError> {

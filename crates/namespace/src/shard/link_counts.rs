@@ -87,7 +87,7 @@ fn ended_by(
     time: Time,
 ) -> Result<impl Iterator<Item = Result<(Time, FileId), KvError>>, KvError> {
     let pruned = COUNTS_PRUNED.get(state, &())?.map_or(Time::ZERO, Since::into_inner);
-    Ok(due_keys(COUNTS_ENDED.scan(state, &(), &pruned), move |ended| ended.0 <= time))
+    Ok(due_keys(COUNTS_ENDED.queue(state, &(), &pruned), move |ended| ended.0 <= time))
 }
 
 pin_tables!(PAST_COUNTS, COUNTS_ENDED, COUNTS_PRUNED);

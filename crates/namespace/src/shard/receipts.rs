@@ -56,7 +56,7 @@ fn left_by(
     time: Time,
 ) -> Result<impl Iterator<Item = Result<(Time, Key), KvError>>, KvError> {
     let pruned = RECEIPTS_PRUNED.get(state, &())?.map_or(Time::ZERO, Since::into_inner);
-    Ok(due_keys(RECEIPTS_BY_TIME.scan(state, &(), &pruned), move |left| left.0 <= time))
+    Ok(due_keys(RECEIPTS_BY_TIME.queue(state, &(), &pruned), move |left| left.0 <= time))
 }
 
 impl Query for FindReceipt {

@@ -268,7 +268,7 @@ pub fn purge(state: &mut dyn State, tail: FileId) -> Result<(), KvError> {
 }
 
 pub fn any_purging(state: &dyn State) -> Result<bool, KvError> {
-    Ok(PURGING.scan(state, &ONE_RUN, &()).next().transpose()?.is_some())
+    Ok(PURGING.queue(state, &ONE_RUN, &()).next().transpose()?.is_some())
 }
 
 /// Drops a batch of the extents of purged tails, and returns the ids of those that have records, each with
@@ -276,7 +276,7 @@ pub fn any_purging(state: &dyn State) -> Result<bool, KvError> {
 pub fn prune(state: &mut dyn State) -> Result<Vec<(FileId, bool)>, KvError> {
     let (mut stored, mut room) = (Vec::new(), PRUNE_BATCH);
     while room > 0 {
-        let next = PURGING.scan(state, &ONE_RUN, &()).next().transpose()?;
+        let next = PURGING.queue(state, &ONE_RUN, &()).next().transpose()?;
         let Some((key @ (_, tail), gone)) = next else { break };
         let batch: Vec<_> =
             EXTENTS.scan(state, &tail, &gone).take(room).collect::<Result<_, _>>()?;

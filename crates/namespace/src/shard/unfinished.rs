@@ -120,7 +120,7 @@ fn stored_by(
     space: Space,
     time: Time,
 ) -> impl Iterator<Item = Result<(u64, Time, (DirId, Name)), KvError>> {
-    due_keys(BY_AGE.scan(state, &(space as u64), &()), move |key| key.1 <= time)
+    due_keys(BY_AGE.queue(state, &(space as u64), &()), move |key| key.1 <= time)
 }
 
 pub fn any_stored_by(state: &dyn State, space: Space, time: Time) -> Result<bool, KvError> {

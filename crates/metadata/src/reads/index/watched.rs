@@ -58,6 +58,10 @@ impl State for Watched<'_> {
         self.state.scan_since(from, to, time)
     }
 
+    fn scan_queue(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        self.state.scan_queue(from, to)
+    }
+
     fn note_absent(&mut self, key: &[u8]) {
         self.state.note_absent(key);
     }

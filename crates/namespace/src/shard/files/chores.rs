@@ -28,7 +28,7 @@ const CHORES: Table<(RegionId, u64), ReplicationTask> = Table::new(b'c');
 const QUEUES: Table<RegionId, Stored> = Table::new(b'Q');
 
 /// What is known about one region's chores as a whole.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Queue {
     stored: Stored,
     /// Where readers last found the first chore, the first copy, and the first chore that has not been passed over
@@ -37,6 +37,14 @@ pub struct Queue {
     first_copy: AtomicU64,
     first_unexpired: AtomicU64,
     recent: RecentChores,
+}
+
+impl Queue {
+    fn new(stored: Stored, next_chore: u64) -> Queue {
+        let (first, first_copy, first_unexpired) = Default::default();
+        let recent = RecentChores::starting_at(next_chore);
+        Queue { stored, first, first_copy, first_unexpired, recent }
+    }
 }
 
 /// It seldom changes, unlike the counts.
@@ -55,10 +63,14 @@ struct Stored {
     copied_late: Time,
 }
 
-pub fn load_queues(state: &dyn State, regions: usize) -> Result<Vec<Queue>, KvError> {
+pub fn load_queues(
+    state: &dyn State,
+    regions: usize,
+    next_chore: u64,
+) -> Result<Vec<Queue>, KvError> {
     let load = |index| {
         let stored = QUEUES.get(state, &RegionId(index as u8))?.unwrap_or_default();
-        Ok(Queue { stored, ..Queue::default() })
+        Ok(Queue::new(stored, next_chore))
     };
     (0..regions).map(load).collect()
 }
@@ -205,7 +217,8 @@ impl Files {
 
     pub(in crate::shard) fn retire(&mut self, state: &mut dyn State, region: RegionId) {
         if !self.is_retired(region) {
-            self.queues[usize::from(region.0)] = Queue::default();
+            self.queues[usize::from(region.0)] =
+                Queue::new(Stored::default(), self.counts.next_chore);
             self.change_queue(state, region, |queue| queue.is_retired = true);
             self.counts.backlog_bytes[usize::from(region.0)] = 0;
             COUNTS.put(state, &(), &self.counts);
@@ -278,8 +291,6 @@ impl Files {
                 CHORES.insert(state, &(region, number), chore);
                 self.counts.backlog_bytes[usize::from(region.0)] += bytes_to_copy(chore);
                 self.queues[usize::from(region.0)].recent.add(chore);
-            } else {
-                self.queues[usize::from(region.0)].recent.skip(number);
             }
         }
         self.counts.next_chore += 1;

@@ -132,7 +132,7 @@ impl Files {
     ) -> Result<Files, KvError> {
         let mut counts = COUNTS.load(state)?;
         counts.backlog_bytes.resize(regions, 0);
-        let queues = chores::load_queues(state, regions)?;
+        let queues = chores::load_queues(state, regions, counts.next_chore)?;
         let mut broken = BTreeSet::new();
         for row in SPARED.all(state) {
             let (id, ()) = row?;
@@ -604,11 +604,11 @@ fn batch_of<'a>(
     files: &Table<(u64, FileId), ()>,
     state: &'a dyn State,
 ) -> impl Iterator<Item = Result<FileId, KvError>> + use<'a> {
-    due_keys(files.scan(state, &ONE_RUN, &()), |_| true).map(|key| Ok(key?.1))
+    due_keys(files.queue(state, &ONE_RUN, &()), |_| true).map(|key| Ok(key?.1))
 }
 
 fn stale_fences(state: &dyn State, now: Time) -> impl Iterator<Item = Result<FileId, KvError>> {
-    due_keys(FENCES.all(state), move |file| file.born() + FENCE_KEPT_FOR < now)
+    due_keys(FENCES.queue(state, &(), &()), move |file| file.born() + FENCE_KEPT_FOR < now)
 }
 
 /// The scan begins at the floor, past the store's tombstones.
@@ -616,7 +616,7 @@ fn fences_before(
     state: &dyn State,
     born_before: Time,
 ) -> Result<impl Iterator<Item = Result<FileId, KvError>>, KvError> {
-    let fences = FENCES.scan(state, &(), &FENCED_UP_TO.load(state)?);
+    let fences = FENCES.queue(state, &(), &FENCED_UP_TO.load(state)?);
     Ok(due_keys(fences, move |file| file.born() < born_before).take(FENCES_PER_COMMAND))
 }
 

@@ -86,7 +86,7 @@ fn ended_by(
     state: &dyn State,
     time: Time,
 ) -> impl Iterator<Item = Result<(u64, Time, FileId), KvError>> {
-    due_keys(BY_END.scan(state, &ONE_RUN, &()), move |key| key.1 <= time)
+    due_keys(BY_END.queue(state, &ONE_RUN, &()), move |key| key.1 <= time)
 }
 
 impl Files {

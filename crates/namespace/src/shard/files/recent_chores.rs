@@ -12,24 +12,28 @@ use tidewater_protocol::upkeep::ReplicationTask;
 const MAX_CHORES: usize = 128;
 const MAX_SPANS: usize = 2 * MAX_CHORES;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct RecentChores {
-    /// Every chore from this number on is here. It is unknown until one is added.
-    whole_from: Option<u64>,
+    /// Every chore from this number on is here.
+    whole_from: u64,
     /// In order. The regions share them.
     chores: VecDeque<Arc<ReplicationTask>>,
     spans: usize,
 }
 
 impl RecentChores {
+    /// Begins with the number that the next chore will have.
+    pub fn starting_at(number: u64) -> RecentChores {
+        RecentChores { whole_from: number, chores: VecDeque::new(), spans: 0 }
+    }
+
     /// The chores from `number` on, if all of them are here.
     pub fn since(&self, number: u64) -> Option<impl Iterator<Item = &Arc<ReplicationTask>>> {
-        (number >= self.whole_from?).then(|| self.chores.range(self.place_of(number)..))
+        (number >= self.whole_from).then(|| self.chores.range(self.place_of(number)..))
     }
 
     /// Takes a chore with a higher number than any before.
     pub fn add(&mut self, chore: &Arc<ReplicationTask>) {
-        self.whole_from.get_or_insert(chore.number);
         if self.chores.len() == MAX_CHORES {
             self.forget_through(self.chores[0].number);
         }
@@ -38,11 +42,6 @@ impl RecentChores {
         while self.spans > MAX_SPANS {
             self.forget_through(self.chores[0].number);
         }
-    }
-
-    /// Notes that the next number has gone to the chores of other regions only.
-    pub fn skip(&mut self, number: u64) {
-        self.whole_from.get_or_insert(number);
     }
 
     pub fn remove(&mut self, number: u64) {
@@ -54,7 +53,7 @@ impl RecentChores {
 
     /// Leaves the chores up to `number` to the store.
     pub fn forget_through(&mut self, number: u64) {
-        self.whole_from = self.whole_from.map(|from| from.max(number + 1));
+        self.whole_from = self.whole_from.max(number + 1);
         while let Some(chore) = self.chores.pop_front_if(|chore| chore.number <= number) {
             self.spans -= chore.layout.spans.len();
         }

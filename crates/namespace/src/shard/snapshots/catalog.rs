@@ -201,7 +201,7 @@ fn deleted_by(
     state: &dyn State,
     time: Time,
 ) -> impl Iterator<Item = Result<(u64, Time, Name), KvError>> {
-    due_keys(DELETED.scan(state, &ONE_RUN, &()), move |key| key.1 <= time)
+    due_keys(DELETED.queue(state, &ONE_RUN, &()), move |key| key.1 <= time)
 }
 
 pub(in crate::shard) fn any_deleted_by(state: &dyn State, time: Time) -> Result<bool, KvError> {

@@ -203,7 +203,7 @@ impl Parts {
         state: &dyn State,
         time: Time,
     ) -> Result<Option<(Time, SnapshotId)>, KvError> {
-        let first = RELEASED.scan(state, &ONE_RUN, &()).next().transpose()?;
+        let first = RELEASED.queue(state, &ONE_RUN, &()).next().transpose()?;
         Ok(first.map(|((_, released, id), ())| (released, id)).filter(|it| it.0 <= time))
     }
 

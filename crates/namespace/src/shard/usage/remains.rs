@@ -36,7 +36,7 @@ pub fn remains(
 
 /// Whether there are any.
 pub fn has_remains(state: &dyn State) -> Result<bool, KvError> {
-    Ok(REMAINS.scan(state, &ONE_RUN, &()).next().transpose()?.is_some())
+    Ok(REMAINS.queue(state, &ONE_RUN, &()).next().transpose()?.is_some())
 }
 
 /// Whether all the bytes of a purged version that lasted `until` then are still kept.
