@@ -32,7 +32,8 @@ const QUEUES: Table<RegionId, Stored> = Table::new(b'Q');
 pub struct Queue {
     stored: Stored,
     /// Where readers last found the first chore, the first copy, and the first chore that has not been passed over
-    /// by expiry. Starting there saves stepping over what the store has yet to compact away.
+    /// by expiry. Starting there saves stepping over what the store has yet to compact away. Applying relies on `first`
+    /// too, so no reader of the chores may be a rehearsal, to which rows on the disk look absent.
     first: AtomicU64,
     first_copy: AtomicU64,
     first_unexpired: AtomicU64,
@@ -69,8 +70,11 @@ pub fn load_queues(
     next_chore: u64,
 ) -> Result<Vec<Queue>, KvError> {
     let load = |index| {
-        let stored = QUEUES.get(state, &RegionId(index as u8))?.unwrap_or_default();
-        Ok(Queue::new(stored, next_chore))
+        let region = RegionId(index as u8);
+        let stored = QUEUES.get(state, &region)?.unwrap_or_default();
+        let first = CHORES.scan(state, &region, &()).next().transpose()?;
+        let first = first.map_or(next_chore, |((_, number), _)| number).into();
+        Ok(Queue { first, ..Queue::new(stored, next_chore) })
     };
     (0..regions).map(load).collect()
 }
@@ -401,7 +405,8 @@ impl Files {
         region: RegionId,
         number: u64,
     ) -> Result<Option<Arc<ReplicationTask>>, KvError> {
-        if self.is_retired(region) {
+        // A purge asks for the copies of its file, which were nearly always done long ago.
+        if self.is_retired(region) || number < self.queue(region).first.load(Relaxed) {
             return Ok(None);
         }
         match self.queue(region).recent.since(number) {
