@@ -47,6 +47,8 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         node.read_for_pass(call.shard, call.at, call.seen, read).await
     });
     router.on(node, async |node: Arc<Node>, _, call: FindPurged| {
+        node.require_leader(call.shard.into())?;
+        node.rehearse_and_read(call.shard, |it, state, _| it.rehearse_purged(state, &call)).await?;
         let read = |it: &Shard, state: &dyn State, now| it.purged(state, now, &call);
         node.read_for_pass(call.shard, call.at, call.at, read).await
     });

@@ -88,6 +88,11 @@ impl<K: Key, V: Value> Table<K, V> {
         state.get_in_memory(&self.encode(key)).is_some()
     }
 
+    /// Reads a row, and returns whether it is surely absent. A rehearsal takes any row that it has yet to fetch for absent.
+    pub fn rehearse_absence(&self, state: &dyn State, key: &K) -> Result<bool, KvError> {
+        Ok(state.get(&self.encode(key))?.is_none() && self.is_in_memory(state, key))
+    }
+
     /// Reads a row only so that memory has it.
     pub fn rehearse(&self, state: &dyn State, key: &K) -> Result<(), KvError> {
         state.get(&self.encode(key)).map(drop)

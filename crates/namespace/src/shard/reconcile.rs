@@ -125,6 +125,28 @@ impl Shard {
         Ok(self.files.progress())
     }
 
+    /// Reads what those steps will that come for every file with blocks.
+    pub(super) fn rehearse_reconciling(
+        &self,
+        state: &dyn State,
+        step: &Step,
+    ) -> Result<(), KvError> {
+        match step {
+            Step::Keep(_, files) => {
+                files.iter().try_for_each(|it| self.files.rehearse_finding(state, it.0))
+            }
+            Step::Count(_, seen) => {
+                seen.iter().try_for_each(|it| owners::rehearse_counting(state, it.0))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Reads what [`Shard::purged`] will.
+    pub fn rehearse_purged(&self, state: &dyn State, call: &FindPurged) -> Result<(), KvError> {
+        call.ids.iter().try_for_each(|&id| self.files.rehearse_finding(state, id))
+    }
+
     /// A version that a user has changed meanwhile, or is changing, is left to that user.
     fn unlist(
         &self,

@@ -53,6 +53,7 @@ impl Shard {
             Command::DropFences(born_before) => {
                 self.files.rehearse_dropping_fences(state, **born_before).map(|()| false)
             }
+            Command::Reconcile(step) => self.rehearse_reconciling(state, step).map(|()| false),
             Command::Policy(step) => self.rehearse_policy_step(state, step).map(|()| false),
             _ => Ok(false),
         }

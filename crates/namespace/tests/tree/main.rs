@@ -3,6 +3,7 @@
 mod ageing;
 mod bounded;
 mod branches;
+mod cold;
 mod conditions;
 mod differences;
 mod history;

@@ -333,6 +333,15 @@ impl Files {
         Ok(())
     }
 
+    /// Reads what [`Files::keep_listed`] and [`Files::knows`] will. Nearly every file has a record, and needs no other row.
+    pub(super) fn rehearse_finding(&self, state: &dyn State, id: FileId) -> Result<(), KvError> {
+        if RECORDS.rehearse_absence(state, &id)? {
+            FENCES.rehearse(state, &id)?;
+            self.knows(state, id)?;
+        }
+        Ok(())
+    }
+
     /// Whether the record or the tail that has this id is here, or stands for one that was lost.
     pub(super) fn knows(&self, state: &dyn State, id: FileId) -> Result<bool, KvError> {
         Ok(RECORDS.get(state, &id)?.is_some()

@@ -53,6 +53,12 @@ pub fn count(
     Ok(())
 }
 
+/// Reads what [`count`] will for `id`.
+pub fn rehearse_counting(state: &dyn State, id: FileId) -> Result<(), KvError> {
+    FIRST_OWNERS.rehearse(state, &id)?;
+    is_purge_put_off(state, id).map(drop)
+}
+
 fn is_purge_put_off(state: &dyn State, id: FileId) -> Result<bool, KvError> {
     Ok(DEFERRED.get(state, &(ONE_RUN, id))?.is_some()
         || pins::is_purge_due(state, id)?
