@@ -54,7 +54,7 @@ pub use run::IN_RUN;
 pub use scarcity::{is_lack_of_room, max_open_files};
 pub use sectors::write_again;
 pub use state::{KvError, MemoryState, Scan, State, Write};
-pub use store::{Batch, Source, Store, Writes};
+pub use store::{Batch, NotAtHand, Source, Store, Writes};
 pub use stored::successor;
 pub use value::ValueRef;
 

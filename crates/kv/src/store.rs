@@ -10,6 +10,15 @@ use crate::{KvError, Room, Scan};
 /// Keys to set, or to remove where there is no value. No key is in it twice.
 pub type Batch = Vec<(Bytes, Option<Bytes>)>;
 
+/// Why a read that may not wait has no answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NotAtHand {
+    /// The disk has begun to read it. Ask again in a while, or else wait: a read that fails never comes to hand.
+    Soon,
+    /// Only a read that waits can have it.
+    MustWait,
+}
+
 /// Keys and values that can be read from any thread.
 pub trait Source: Send + Sync {
     /// The value at `key`.
@@ -17,6 +26,16 @@ pub trait Source: Send + Sync {
 
     /// Every key from `from` up to, but not including, `to`. Empty unless `from < to`.
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_>;
+
+    /// Like [`Source::get`], without waiting for the disk.
+    fn try_get(&self, _key: &[u8]) -> Result<Option<Bytes>, NotAtHand> {
+        Err(NotAtHand::MustWait)
+    }
+
+    /// Like [`Source::scan`], without waiting for the disk, now or while the rows are taken.
+    fn try_scan(&self, _from: &[u8], _to: &[u8]) -> Result<Scan<'static>, NotAtHand> {
+        Err(NotAtHand::MustWait)
+    }
 
     /// Whether a read can have to wait for a disk. However quick the last ones were, the next may not be.
     fn may_wait(&self) -> bool {

@@ -16,6 +16,7 @@ use fjall::{AbstractTree, Database, Keyspace, PersistMode};
 use parking_lot::Mutex;
 
 use super::plan::{Aim, FIRST_LEVEL_TABLES, MIN_TABLE_BYTES, plan};
+use super::reader::Reader;
 use super::usage::{live_bytes, look};
 use crate::Room;
 
@@ -65,6 +66,7 @@ pub struct Compactor {
 struct Shared {
     database: Database,
     keys: Keyspace,
+    reader: Arc<Reader>,
     /// As of the last step or full memtable. It is locked only to be cloned or replaced.
     room: Mutex<Arc<Room>>,
     /// How much of the disk writers may yet take while the store is written anew.
@@ -81,10 +83,15 @@ struct Shared {
 
 impl Compactor {
     /// One that has no threads, for a store that is only read.
-    pub fn idle(database: &Database, keys: &Keyspace) -> fjall::Result<Compactor> {
+    pub fn idle(
+        database: &Database,
+        keys: &Keyspace,
+        reader: &Arc<Reader>,
+    ) -> fjall::Result<Compactor> {
         let shared = Shared {
             database: database.clone(),
             keys: keys.clone(),
+            reader: reader.clone(),
             room: Mutex::new(Arc::new(look(keys)?)),
             spare_bytes: Mutex::default(),
             aim: Mutex::new(Aim::Usual),
@@ -96,8 +103,12 @@ impl Compactor {
         Ok(Compactor { shared: Arc::new(shared), threads: Vec::new() })
     }
 
-    pub fn start(database: &Database, keys: &Keyspace) -> fjall::Result<Compactor> {
-        let mut compactor = Compactor::idle(database, keys)?;
+    pub fn start(
+        database: &Database,
+        keys: &Keyspace,
+        reader: &Arc<Reader>,
+    ) -> fjall::Result<Compactor> {
+        let mut compactor = Compactor::idle(database, keys, reader)?;
         let cores = thread::available_parallelism().map_or(1, usize::from);
         for rank in 0..(cores - 1).clamp(1, MAX_THREADS) as u64 {
             let shared = compactor.shared.clone();
@@ -160,6 +171,7 @@ impl Compactor {
     pub fn drop_tables(&self, keys: Range<Bytes>) -> fjall::Result<()> {
         let dropped = self.shared.keys.tree.drop_range(keys);
         self.shared.has_ended.fetch_or(dropped.is_err(), SeqCst);
+        self.shared.reader.refresh(&self.shared.keys);
         self.wake();
         Ok(dropped?)
     }
@@ -244,6 +256,7 @@ impl Shared {
         while !self.has_ended.load(SeqCst) {
             match self.step(rank) {
                 Ok(true) => {}
+                Ok(false) if rank == 0 && self.reader.read_more_stems() => {}
                 Ok(false) => thread::park_timeout(LOOK_EVERY),
                 Err(error) => return tracing::error!(%error, "a compaction failed"),
             }
@@ -292,6 +305,7 @@ impl Shared {
     fn free_old_versions(&self) -> fjall::Result<u64> {
         let (tree, supervisor) = (&self.keys.tree, &self.database.supervisor);
         let tracker = &supervisor.snapshot_tracker;
+        self.reader.refresh(&self.keys);
         if tree.version_free_list_len() > 0 || tracker.get_seqno_safe_to_gc() == 0 {
             // The newest version must be older than the present, or the one before it would be kept.
             tracker.publish(supervisor.seqno.next());

@@ -6,7 +6,7 @@ mod journal;
 mod manifest;
 mod memtables;
 mod plan;
-mod read_ahead;
+mod reader;
 mod rebuild;
 mod recovery;
 mod salvage;
@@ -21,11 +21,13 @@ use fjall::{AbstractTree, Database, Keyspace, PersistMode};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 
-use crate::{Batch, CorruptionGuard, KvError, Room, Scan, Source, Store, Trouble, Writes};
+use crate::{
+    Batch, CorruptionGuard, KvError, NotAtHand, Room, Scan, Source, Store, Trouble, Writes,
+};
 use compactor::Compactor;
 use frozen::Frozen;
 use memtables::Memtables;
-use read_ahead::ReadAhead;
+use reader::{Reader, Stop, Wait};
 use recovery::{Opened, Workers, recover};
 pub use salvage::Salvage;
 
@@ -38,7 +40,7 @@ pub struct DiskStore {
     tree: Tree,
     database: Database,
     memtables: Memtables,
-    read_ahead: ReadAhead,
+    reader: Arc<Reader>,
     /// The number of the last write.
     ///
     /// fjall silently cuts a damaged journal short even when newer journals follow it, and has no
@@ -78,14 +80,14 @@ impl DiskStore {
 
     fn new(
         ward: CorruptionGuard,
-        Opened { compactor, database, keys, serial }: Opened,
+        Opened { compactor, database, keys, reader, serial }: Opened,
     ) -> DiskStore {
         DiskStore {
             compactor,
             tree: Tree { keys, ward },
             database,
             memtables: Memtables::default(),
-            read_ahead: ReadAhead::default(),
+            reader,
             serial: serial.into(),
         }
     }
@@ -107,7 +109,9 @@ impl DiskStore {
         let last = self.writes().last;
         self.compactor.admit_write()?;
         self.tree.keys.rotate_memtable()?;
-        self.compactor.wait_while(|| self.writes().settled < last)
+        self.compactor.wait_while(|| self.writes().settled < last)?;
+        self.reader.refresh(&self.tree.keys);
+        Ok(())
     }
 
     fn commit(&self, changes: &Batch) -> fjall::Result<()> {
@@ -127,12 +131,17 @@ impl DiskStore {
         }
         *serial += 1;
         batch.insert(keys, serial_key(*serial), []);
+        self.reader.note_write(*serial, changes);
         batch.commit()
     }
 }
 
 fn serial_key(serial: u64) -> Vec<u8> {
     [&[SERIAL_PREFIX][..], &serial.to_be_bytes()].concat()
+}
+
+fn serial_of(key: &[u8]) -> Option<u64> {
+    key.strip_prefix(&[SERIAL_PREFIX])?.try_into().ok().map(u64::from_be_bytes)
 }
 
 fn trouble(error: fjall::Error) -> Trouble {
@@ -172,12 +181,26 @@ impl Tree {
 
 impl Source for DiskStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
-        self.read_ahead.keep_off(&self.tree.keys);
-        self.tree.value(self.tree.keys.get(key))
+        self.reader.get(key, Wait::ForDisk).or_else(|stop| match stop {
+            Stop::Failed(error) => Err(self.tree.fault(error.into())),
+            _ => self.tree.value(self.tree.keys.get(key)),
+        })
     }
 
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
-        self.tree.pairs(self.tree.keys.range(from..to.max(from)))
+        match self.reader.scan(from, to, Wait::ForDisk) {
+            Ok(rows) => rows,
+            Err(Stop::Failed(it)) => Box::new(std::iter::once(Err(self.tree.fault(it.into())))),
+            Err(_) => self.tree.pairs(self.tree.keys.range(from..to.max(from))),
+        }
+    }
+
+    fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, NotAtHand> {
+        Ok(self.reader.get(key, Wait::Never)?)
+    }
+
+    fn try_scan(&self, from: &[u8], to: &[u8]) -> Result<Scan<'static>, NotAtHand> {
+        Ok(self.reader.scan(from, to, Wait::Never)?)
     }
 
     fn may_wait(&self) -> bool {

@@ -11,6 +11,7 @@ use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistM
 
 use super::compactor::Compactor;
 use super::manifest::recover_manifest;
+use super::reader::Reader;
 use super::{SERIAL_PREFIX, journal, plan, rebuild, serial_key, trouble};
 use crate::{Trouble, max_open_files, write_again};
 
@@ -19,9 +20,9 @@ use crate::{Trouble, max_open_files, write_again};
 const MEMTABLE_BYTES: Range<u64> = 24 << 20..40 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
 
-/// The least that fjall allows, and its default.
+/// The least that fjall allows, and the tables of a store of 1 TiB. A table that is not open can be read only by waiting.
 const MIN_OPEN_TABLES: usize = 10;
-const MAX_OPEN_TABLES: usize = 900;
+const MAX_OPEN_TABLES: usize = 1 << 14;
 
 /// A journal begins as a file of zeros. No batch has this many in a row, since long values are compressed.
 const ZEROS: &[u8] = &[0; 128 << 10];
@@ -33,6 +34,7 @@ pub struct Opened {
     pub compactor: Compactor,
     pub database: Database,
     pub keys: Keyspace,
+    pub reader: Arc<Reader>,
     /// The number of the last write.
     pub serial: u64,
 }
@@ -73,11 +75,12 @@ pub fn recover(directory: &Path, memory_bytes: u64, workers: Workers) -> Result<
         database.persist(PersistMode::SyncAll).map_err(trouble)?;
     }
     let serial = last_serial(&keys)?;
+    let reader = Arc::new(Reader::new(&keys, serial));
     let compactor = match workers {
-        Workers::Usual => Compactor::start(&database, &keys),
-        Workers::None => Compactor::idle(&database, &keys),
+        Workers::Usual => Compactor::start(&database, &keys, &reader),
+        Workers::None => Compactor::idle(&database, &keys, &reader),
     };
-    Ok(Opened { compactor: compactor.map_err(trouble)?, database, keys, serial })
+    Ok(Opened { compactor: compactor.map_err(trouble)?, database, keys, reader, serial })
 }
 
 /// Makes durable what the last process left, and checks for what fjall would get wrong.
