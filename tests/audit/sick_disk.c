@@ -7,6 +7,7 @@
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 enum { WELL, HANGS, FAILS, READS_FAIL, FLAKY };
@@ -38,4 +39,8 @@ int fdatasync(int fd) { return sync_by(SYS_fdatasync, fd); }
 
 ssize_t pread64(int fd, void *bytes, size_t count, off64_t at) {
     return state[0] == FAILS || state[0] == READS_FAIL ? fail() : syscall(SYS_pread64, fd, bytes, count, at);
+}
+
+ssize_t preadv2(int fd, const struct iovec *parts, int count, off_t at, int flags) {
+    return state[0] == FAILS || state[0] == READS_FAIL ? fail() : syscall(SYS_preadv2, fd, parts, count, at, 0, flags);
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_kv::{Batch, KvError, MemoryState, Scan, Source, State, Store, Write, Writes};
+use tidewater_kv::{
+    Batch, KvError, MemoryState, NotAtHand, Scan, Source, State, Store, Write, Writes,
+};
 use tidewater_protocol::format::Level;
 use tidewater_protocol::node::Trust;
 use tidewater_protocol::{GroupId, Time};
@@ -60,6 +62,8 @@ struct Hardware {
     is_mark_broken: bool,
     full: bool,
     slow: bool,
+    /// How many reads have been made that may not wait.
+    tries: u64,
     on_read: Option<Box<OnRead>>,
     /// Rises when a process loses the disks, so that work it left behind cannot touch them.
     tenancy: u64,
@@ -173,7 +177,8 @@ impl MemoryDisks {
         self.0.lock().slow = slow;
     }
 
-    /// Shows `watch` each key that is read from the store. If it fails, so does the read.
+    /// Shows `watch` each key that is read from the store. If it fails, so does the read. From now on only a read that waits
+    /// gets any row, so that each takes as long as the machine's blocking work does.
     pub fn on_read(&self, watch: impl Fn(&[u8]) -> Result<(), KvError> + Send + 'static) {
         self.0.lock().on_read = Some(Box::new(watch));
     }
@@ -222,6 +227,18 @@ impl Tenant {
 
     fn note_read(&self, key: &[u8]) -> Result<(), KvError> {
         self.lock().on_read.as_ref().map_or(Ok(()), |watch| watch(key))
+    }
+
+    /// Makes a read that may not wait. Such reads end in each possible way in turn.
+    fn try_read<T>(&self, read: impl FnOnce() -> Result<T, KvError>) -> Result<T, NotAtHand> {
+        self.lock().tries += 1;
+        let tries = self.lock().tries;
+        match tries % 5 {
+            _ if self.lock().on_read.is_some() => Err(NotAtHand::Soon),
+            0 => Err(NotAtHand::MustWait),
+            1 | 2 => Err(NotAtHand::Soon),
+            _ => read().map_err(|_| NotAtHand::MustWait),
+        }
     }
 
     fn lock_as_tenant(&self) -> Result<MutexGuard<'_, Hardware>, KvError> {
@@ -330,6 +347,15 @@ impl Source for Tenant {
             let next = next.and_then(|row| self.note_read(&row.0).map(|()| row));
             Some(next.inspect(|(key, _)| from = [key, &[0][..]].concat()))
         }))
+    }
+
+    fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, NotAtHand> {
+        self.try_read(|| Source::get(self, key))
+    }
+
+    fn try_scan(&self, from: &[u8], to: &[u8]) -> Result<Scan<'static>, NotAtHand> {
+        let rows: Vec<_> = self.try_read(|| self.scan(from, to).collect())?;
+        Ok(Box::new(rows.into_iter().map(Ok)))
     }
 
     fn may_wait(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! A reader that waits for the disk holds up its thread. It also holds its group's lock, so the writer
 //! waits, and all later readers behind the writer. So a reader gives up at the first miss, has that
-//! fetched on another thread, and begins again. If it knows what else it will need, it asks for that
+//! fetched with no lock held, and begins again. If it knows what else it will need, it asks for that
 //! before it gives up, and all of it is fetched together.
 
 use std::cell::RefCell;
@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use crate::cache::Key;
 use crate::stored::{Stored, Wanted};
-use crate::{KvError, Overlay, Scan, State, ValueRef};
+use crate::{KvError, NotAtHand, Overlay, Scan, State, ValueRef};
 
 /// What a read needed and the cache did not have.
 pub struct Miss {
@@ -26,8 +26,23 @@ impl Miss {
     }
 
     /// Brings it into the cache. This blocks, and needs no lock on the overlay.
-    pub fn fetch(self) -> Result<(), KvError> {
+    pub fn fetch(mut self) -> Result<(), KvError> {
+        if self.wanted.len() > 1 {
+            // The disk then reads all of it at once.
+            let _ = self.try_fetch();
+        }
         self.wanted.iter().try_for_each(|wanted| self.stored.fetch(wanted))
+    }
+
+    /// Brings into the cache as much of it as needs no wait for the disk, and has the disk begin to read the rest.
+    pub fn try_fetch(&mut self) -> Result<(), NotAtHand> {
+        let mut worst = None;
+        self.wanted.retain(|wanted| {
+            let lack = self.stored.try_fetch(wanted).err();
+            worst = worst.max(lack);
+            lack.is_some()
+        });
+        worst.map_or(Ok(()), Err)
     }
 }
 

@@ -9,8 +9,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use tempfile::TempDir;
 use tidewater_kv::{
-    Batch, Cache, Changes, CorruptionGuard, DiskStore, IN_RUN, KvError, MemoryState, Overlay,
-    Rehearsal, Scan, Source, State, Store, Write, successor,
+    Batch, Cache, Changes, CorruptionGuard, DiskStore, IN_RUN, KvError, MemoryState, Miss,
+    NotAtHand, Overlay, Rehearsal, Scan, Source, State, Store, Write, successor,
 };
 
 /// It ends in 0xff, and has neighbours on both sides that must never show.
@@ -111,6 +111,10 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
                 let rehearse = |it: &dyn State| {
                     (it.get(&from).unwrap().map(Bytes::from), all(it.scan(&from, &to)))
                 };
+                if let Err(mut miss) = state.if_resident(|it| it.get(&to).is_ok()) {
+                    let _ = miss.try_fetch();
+                }
+                assert_eq!(state.get(&to).unwrap(), model.get(&to).unwrap());
                 let mut rehearsal = Rehearsal::default();
                 let found = (0..2).find_map(|_| {
                     rehearsal.run(&state, rehearse).map_err(|it| it.fetch().unwrap()).ok()
@@ -139,6 +143,9 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
                         let mut batch = Batch::new();
                         changes.as_ref().unwrap().add_to(&mut batch);
                         store.write(batch, false).unwrap();
+                        if flushes % 40 == 5 {
+                            store.settle().unwrap();
+                        }
                     }
                     2 => changes.take().unwrap().written(),
                     _ => state.end_flush(),
@@ -210,6 +217,14 @@ impl Source for Slow {
         Box::new(self.after_reading(all(self.store.scan(from, to))).into_iter().map(Ok))
     }
 
+    fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, NotAtHand> {
+        Ok(self.get(key).unwrap())
+    }
+
+    fn try_scan(&self, from: &[u8], to: &[u8]) -> Result<Scan<'static>, NotAtHand> {
+        Ok(Box::new(all(self.scan(from, to)).into_iter().map(Ok)))
+    }
+
     fn may_wait(&self) -> bool {
         true
     }
@@ -217,7 +232,10 @@ impl Source for Slow {
 
 #[test]
 fn a_fetch_fills_the_cache_unless_a_flush_overtakes_it() {
-    for key in [&b"a row"[..], b"\x80 a row of a run"] {
+    let ways: [fn(Miss); 2] =
+        [|miss| miss.fetch().unwrap(), |mut miss| assert!(miss.try_fetch().is_err())];
+    let keys = [&b"r"[..], b"a row", b"\x80 a row of a run"];
+    for (key, fetch) in keys.into_iter().flat_map(|key| ways.map(|way| (key, way))) {
         let directory = TempDir::new().unwrap();
         let slow = Arc::new(Slow { store: open(&directory), overtaking: Mutex::default() });
         let mut state = Overlay::new(slow.clone(), Arc::new(Cache::new(1 << 20)), PREFIX.into());
@@ -228,7 +246,7 @@ fn a_fetch_fills_the_cache_unless_a_flush_overtakes_it() {
         let miss = read(&state).unwrap_err();
         state.write(key, Write::Put(b"new"));
         *slow.overtaking.lock() = Some(state.begin_flush(0));
-        miss.fetch().unwrap();
+        fetch(miss);
         state.end_flush();
 
         read(&state).unwrap_err().fetch().unwrap();

@@ -7,20 +7,19 @@
 //! A read is admitted before its first fetch, or sent to another node. Once admitted it waits for all
 //! its fetches, so none is made in vain, even when every replica is cold.
 //!
-//! The read port hands in a round's misses a batch at a time, while the disk is quick and has room: see `reads::cold`.
+//! What can be had without waiting takes no runner. The read port gets nearly all its rows so, and hands in the other misses
+//! a batch at a time: see `reads::cold`.
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
-use tidewater_kv::{KvError, Miss};
+use tidewater_kv::{KvError, Miss, NotAtHand};
 use tidewater_net::{Env, Room};
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 /// How many reads wait for the disk at once.
 const MAX_RUNNERS: usize = 32;
@@ -31,24 +30,15 @@ const MAX_ADMITTED: usize = 512;
 
 /// A read that waits longer to be admitted goes to another node, which may be warmer. A guess, well
 /// within the 1.5 s that a node's failure may cost.
-const ADMISSION_TIMEOUT: Duration = Duration::from_millis(250);
+pub const ADMISSION_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// A batch is as many misses as one runner fetches in this long, up to so many. Guesses: a crowd's read can wait for three in a row.
-const BATCH_TIME: Duration = Duration::from_micros(400);
-const MAX_BATCH_MISSES: usize = 16;
-
-/// A disk whose mean fetch takes longer gets no batches. Their reads might outlast the port's wait, and be fetched twice. A guess.
-const MAX_BATCHED_FETCH: Duration = Duration::from_millis(2);
-
-/// That mean is of about this many fetches or batches. A guess.
-const MEAN_OF_FETCHES: u64 = 32;
+/// One runner works a batch off. A guess: a disk that takes its reads one after another needs about a millisecond for so many.
+const BATCH_MISSES: usize = 8;
 
 pub struct Fetcher {
     env: Env,
     room: Room,
     queue: Mutex<Queue>,
-    /// How long a miss has lately taken. Runners may lose each other's updates.
-    mean_ns: AtomicU64,
     /// Told by the runner itself, since a bad sector can take longer than a reader stays.
     fault: watch::Sender<Option<KvError>>,
 }
@@ -62,9 +52,8 @@ struct Queue {
 }
 
 struct Fetch {
-    misses: SmallVec<[Miss; 1]>,
+    misses: SmallVec<[(Miss, Admission); 1]>,
     done: Option<oneshot::Sender<()>>,
-    admission: Admission,
 }
 
 /// A read's right to fetch. Its fetch holds it too, so the queue stays bounded if the reader leaves.
@@ -73,29 +62,28 @@ pub struct Admission {
     room: Arc<OwnedSemaphorePermit>,
 }
 
-/// Misses that are to be fetched one after another, under one admission.
-pub struct MissBatch {
-    fetch: Fetch,
-    capacity: usize,
-}
-
-/// Says when a [`MissBatch`] is over, for a thread that cannot be woken. The default is over.
+/// Misses that are to be fetched one after another.
 #[derive(Default)]
+pub struct MissBatch(SmallVec<[(Miss, Admission); 1]>);
+
+/// Says when a miss of a [`MissBatch`] is over, for a thread that cannot be woken.
 pub struct BatchReceipt(Weak<OwnedSemaphorePermit>);
 
 impl MissBatch {
-    pub fn push(&mut self, miss: Miss) -> BatchReceipt {
-        self.fetch.misses.push(miss);
-        BatchReceipt(Arc::downgrade(&self.fetch.admission.room))
+    /// `admission` must be the only one of its read.
+    pub fn push(&mut self, miss: Miss, admission: Admission) -> BatchReceipt {
+        let receipt = BatchReceipt(Arc::downgrade(&admission.room));
+        self.0.push((miss, admission));
+        receipt
     }
 
     pub fn is_full(&self) -> bool {
-        self.fetch.misses.len() >= self.capacity
+        self.0.len() >= BATCH_MISSES
     }
 }
 
 impl BatchReceipt {
-    /// The batch may have failed, and then its reads miss again.
+    /// The fetch may have failed, and then its read misses again.
     pub fn is_over(&self) -> bool {
         self.0.strong_count() == 0
     }
@@ -104,7 +92,7 @@ impl BatchReceipt {
 impl Fetcher {
     pub fn new(env: Env, fault: watch::Sender<Option<KvError>>) -> Arc<Fetcher> {
         let room = env.room("the reads that fetch", MAX_ADMITTED);
-        Arc::new(Fetcher { env, room, queue: Mutex::default(), mean_ns: 0.into(), fault })
+        Arc::new(Fetcher { env, room, queue: Mutex::default(), fault })
     }
 
     /// Nothing if the disk has too much to do.
@@ -113,35 +101,30 @@ impl Fetcher {
         Some(Admission { room: Arc::new(room) })
     }
 
+    /// The same, if that needs no wait.
+    pub fn try_admit(&self) -> Option<Admission> {
+        Some(Admission { room: Arc::new(self.room.try_take(1)?) })
+    }
+
+    /// See [`Miss::try_fetch`]. It does nothing while many reads wait for the runners, since even to begin a read can block if the
+    /// disk's own queue is full.
+    pub fn try_fetch(&self, miss: &mut Miss) -> Result<(), NotAtHand> {
+        if self.room.is_half_free() { miss.try_fetch() } else { Err(NotAtHand::MustWait) }
+    }
+
     /// Brings what was missed into the cache, and returns whether it could.
-    pub async fn fetch(self: &Arc<Self>, miss: Miss, admission: &Admission) -> bool {
+    pub async fn fetch(self: &Arc<Self>, mut miss: Miss, admission: &Admission) -> bool {
+        if self.try_fetch(&mut miss).is_ok() {
+            return true;
+        }
         let (done, result) = oneshot::channel();
-        let fetch =
-            Fetch { misses: smallvec![miss], done: Some(done), admission: admission.clone() };
+        let fetch = Fetch { misses: smallvec![(miss, admission.clone())], done: Some(done) };
         self.change(|queue| queue.fetches.push_back(fetch));
         result.await.is_ok()
     }
 
-    /// Not while the disk is slow or has a queue. Reads must then wait to be admitted one by one.
-    pub fn takes_batches(&self) -> bool {
-        self.mean() <= MAX_BATCHED_FETCH && self.room.is_half_free()
-    }
-
-    fn mean(&self) -> Duration {
-        Duration::from_nanos(self.mean_ns.load(Relaxed))
-    }
-
-    pub fn begin_batch(&self) -> Option<MissBatch> {
-        let room = self.takes_batches().then(|| self.room.try_take(1))??;
-        let admission = Admission { room: Arc::new(room) };
-        let capacity =
-            (BATCH_TIME.div_duration_f32(self.mean()) as usize).clamp(1, MAX_BATCH_MISSES);
-        let misses = SmallVec::with_capacity(capacity);
-        Some(MissBatch { fetch: Fetch { misses, done: None, admission }, capacity })
-    }
-
-    pub fn submit(self: &Arc<Self>, batch: MissBatch) {
-        self.change(|queue| queue.fetches.push_back(batch.fetch));
+    pub fn submit(self: &Arc<Self>, MissBatch(misses): MissBatch) {
+        self.change(|queue| queue.fetches.push_back(Fetch { misses, done: None }));
     }
 
     fn run(self: Arc<Self>) {
@@ -149,17 +132,12 @@ impl Fetcher {
             queue.is_starting = false;
             queue.take()
         });
-        while let Some(Fetch { misses, done, admission }) = next {
-            let (began, count) = (Instant::now(), misses.len().max(1) as u64);
-            match misses.into_iter().try_for_each(Miss::fetch) {
+        while let Some(Fetch { misses, done }) = next {
+            match misses.into_iter().try_for_each(|(miss, _admission)| miss.fetch()) {
                 // The reader may have given up.
                 Ok(()) => _ = done.map(|done| done.send(())),
                 Err(fault) => _ = self.fault.send_replace(Some(fault)),
             }
-            drop(admission);
-            let earlier_ns = self.mean_ns.load(Relaxed) * (MEAN_OF_FETCHES - 1);
-            let took_ns = began.elapsed().as_nanos() as u64 / count;
-            self.mean_ns.store((earlier_ns + took_ns) / MEAN_OF_FETCHES, Relaxed);
             next = self.change(Queue::take);
         }
     }

@@ -1,21 +1,28 @@
-//! A crowd's reads of rows that are not in memory stay with the read port, while other threads fetch the rows in batches.
+//! A read of rows that are not in memory stays with the read port, which fetches them without waiting for the disk.
 //!
-//! A handler would cost each a task, a second decoding, two wake-ups for every fetch and a system call for its reply. In a tree
-//! that is much larger than memory, that was most of a node's time. A lone read still goes to its handler, which is woken when
-//! the row is there and need not look for it. See journal/cold-reads.md.
+//! A handler would cost each a task, a second decoding, two wake-ups for every fetch and a system call for its reply. So a slow
+//! disk or a busy machine never sends a read there: it waits here, or is refused. The port has the disk begin a read, and takes
+//! the rows in a later round. Only what it cannot get so goes to the fetcher's runners. See journal/cheap-misses.md.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tidewater_kv::Miss;
+use tidewater_kv::{Miss, NotAtHand};
+use tidewater_protocol::RpcError;
+use tokio::time::Instant;
 
-use crate::fetcher::{BatchReceipt, Fetcher, MissBatch};
+use crate::fetcher::{ADMISSION_TIMEOUT, BatchReceipt, Fetcher, MissBatch};
+use crate::node::MAX_FETCHES_PER_READ;
 
-/// A read that misses more often, as when its rows are evicted before it comes back, goes to its handler. A path takes two
-/// fetches for each directory that is cold, and an entry one.
-const MAX_FETCHES: u8 = 6;
+/// A fetch takes the port's own thread about as long as four lookups.
+const WORK_BYTES_PER_FETCH: usize = 1024;
 
-/// A fetch takes the port's own thread about as long as two lookups. A guess.
-const WORK_BYTES_PER_FETCH: usize = 512;
+/// The first look for a row comes this long after its read began, as a flash disk needs. After each few looks the gap grows by as much.
+const LOOK_GAP: Duration = Duration::from_micros(100);
+const LOOKS_PER_GAP: u32 = 4;
+
+/// After so many looks, in 6 ms or more, a runner waits for the row. That also reports a bad sector, which a look cannot tell.
+const MAX_LOOKS: u32 = 20;
 
 /// The misses of one thread of the port.
 pub struct ColdRows {
@@ -26,8 +33,26 @@ pub struct ColdRows {
 /// What has been fetched for one call.
 #[derive(Default)]
 pub struct Fetches {
-    count: u8,
-    last: BatchReceipt,
+    count: usize,
+    stage: Stage,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Over,
+    /// The port is to look for the rows, no sooner than `due`.
+    Looking {
+        miss: Miss,
+        looks: u32,
+        due: Instant,
+    },
+    /// It needs a runner, and has waited for room `since` then.
+    Unadmitted {
+        miss: Miss,
+        since: Instant,
+    },
+    WithRunner(BatchReceipt),
 }
 
 impl Fetches {
@@ -37,11 +62,17 @@ impl Fetches {
 
     /// Their work, as [`Progress::Answered`](tidewater_net::Progress::Answered) counts it.
     pub fn work_bytes(&self) -> usize {
-        usize::from(self.count) * WORK_BYTES_PER_FETCH
+        self.count * WORK_BYTES_PER_FETCH
     }
 
-    pub fn is_under_way(&self) -> bool {
-        !self.last.is_over()
+    /// Takes a miss, which [`ColdRows::is_fetching`] goes on with. It refuses that of a call which keeps missing, as when its rows
+    /// are too large for the cache. Only a handler can read those.
+    pub fn begin(&mut self, miss: Miss, now: Instant) -> bool {
+        if self.count == MAX_FETCHES_PER_READ {
+            return false;
+        }
+        (self.count, self.stage) = (self.count + 1, Stage::Looking { miss, looks: 0, due: now });
+        true
     }
 }
 
@@ -50,23 +81,45 @@ impl ColdRows {
         ColdRows { fetcher, open: None }
     }
 
-    /// Has `miss` fetched for a call, or says that its handler must do so.
-    pub fn fetch(&mut self, miss: Miss, fetches: &mut Fetches) -> bool {
-        if fetches.count == MAX_FETCHES {
-            return false;
+    /// Takes a call's fetch as far as it can go, and says whether the call must still wait. It fails if the disk has too much to do.
+    pub fn is_fetching(&mut self, fetches: &mut Fetches, now: Instant) -> Result<bool, RpcError> {
+        if let Stage::Over = fetches.stage {
+            return Ok(false);
         }
-        let Some(mut batch) = self.open.take().or_else(|| self.fetcher.begin_batch()) else {
-            return false;
+        fetches.stage = match std::mem::take(&mut fetches.stage) {
+            Stage::Looking { mut miss, looks, due } if due <= now => {
+                match self.fetcher.try_fetch(&mut miss) {
+                    Ok(()) => Stage::Over,
+                    Err(NotAtHand::Soon) if looks < MAX_LOOKS => {
+                        let due = now + LOOK_GAP * (1 + looks / LOOKS_PER_GAP);
+                        Stage::Looking { miss, looks: looks + 1, due }
+                    }
+                    Err(_) => self.give_to_runner(miss, now),
+                }
+            }
+            Stage::Unadmitted { since, .. } if now >= since + ADMISSION_TIMEOUT => {
+                return Err(RpcError::Behind);
+            }
+            Stage::Unadmitted { miss, since } => self.give_to_runner(miss, since),
+            Stage::WithRunner(receipt) if receipt.is_over() => Stage::Over,
+            waiting => waiting,
         };
-        *fetches = Fetches { count: fetches.count + 1, last: batch.push(miss) };
-        match batch.is_full() {
-            true => self.fetcher.submit(batch),
-            false => self.open = Some(batch),
-        }
-        true
+        Ok(!matches!(fetches.stage, Stage::Over))
     }
 
-    /// Hands in the batch that is not full. No read may be left waiting for it while the thread rests.
+    fn give_to_runner(&mut self, miss: Miss, since: Instant) -> Stage {
+        let Some(admission) = self.fetcher.try_admit() else {
+            return Stage::Unadmitted { miss, since };
+        };
+        let batch = self.open.get_or_insert_default();
+        let receipt = batch.push(miss, admission);
+        if batch.is_full() {
+            self.submit();
+        }
+        Stage::WithRunner(receipt)
+    }
+
+    /// Hands in the open batch. No read may be left waiting for it while the thread rests.
     pub fn submit(&mut self) {
         self.open.take().into_iter().for_each(|batch| self.fetcher.submit(batch));
     }

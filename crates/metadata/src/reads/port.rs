@@ -26,7 +26,7 @@ use crate::machine::Machine;
 use crate::node::Node;
 use crate::paths::{NoWay, Way, latest_for_paths};
 
-/// How long a call may wait here for voters, for an entry that is committed, or for the disk. Its handler then outlasts an election.
+/// How long a call may wait here for voters, or for an entry that is committed. Its handler then outlasts an election.
 const CONFIRMING_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// How long it may wait here for an intent to be settled, or for its replica to reach the mark. A guess.
@@ -65,7 +65,7 @@ pub enum PortCall {
     Untraced(Untraced),
     /// A read by a path that only a handler can trace. The shard that it probably leads to is confirmed first, which is cheap here.
     Unknown(GroupId, Confirmation),
-    Layout(GetLayout),
+    Layout(GetLayout, Fetches),
     Ask(Ask),
     GetMark,
 }
@@ -77,10 +77,9 @@ pub struct DirectoryRead<Q: PastRead> {
     path: Option<Followed>,
     /// While that is the obstacle.
     confirmation: Option<Confirmation>,
-    /// How long it had waited when that was over.
-    confirmed_after: Duration,
-    /// Only a read that came in a batch waits here for the disk.
-    fetches: Option<Fetches>,
+    /// How long it had waited when that was over, or its last wait for the disk. Its next wait is timed from then.
+    timed_from: Duration,
+    fetches: Fetches,
 }
 
 /// A read by a path that has to be traced, while the coordinator is locked or its rows are cold. It begins anew from its message.
@@ -90,6 +89,8 @@ pub struct Untraced {
     batch: Option<HeldBatch>,
     /// What the last try lacked, until that is being fetched.
     miss: Option<Miss>,
+    /// How long it had waited at its last wait for the disk.
+    timed_from: Duration,
     fetches: Fetches,
 }
 
@@ -138,7 +139,6 @@ impl PortReads {
         batch: Option<&HeldBatch>,
     ) -> Result<DirectoryRead<Q>, RpcError> {
         let read = Read::begin(&self.node, role, self.present, &query, Waits::Never)?;
-        let fetches = batch.map(|_| Fetches::default());
         // The batch's ask left before the path was found.
         let may_share = matches!(read.when, When::Latest { .. })
             && path.is_none_or(|it| self.node.is_path_older_than_replica(it.since, read.shard));
@@ -149,8 +149,8 @@ impl PortReads {
             read,
             path,
             confirmation,
-            confirmed_after: Duration::ZERO,
-            fetches,
+            timed_from: Duration::ZERO,
+            fetches: Fetches::default(),
         })
     }
 
@@ -181,16 +181,15 @@ impl PortReads {
                 message,
                 batch,
                 miss,
+                timed_from: Duration::ZERO,
                 fetches: Fetches::default(),
             })
         };
         let way = match self.node.way_at_hand(role, self.present, &names, read.scope())? {
             Ok(way) => way,
             Err(NoWay::Locked) => return Ok(Some(untraced(None))),
-            Err(NoWay::Cold(miss)) if batch.is_some() && self.node.fetcher.takes_batches() => {
-                return Ok(Some(untraced(Some(miss))));
-            }
-            Err(NoWay::Cold(_) | NoWay::NotHere) => {
+            Err(NoWay::Cold(miss)) => return Ok(Some(untraced(Some(miss)))),
+            Err(NoWay::NotHere) => {
                 let shard = self.node.expected_shard(&names);
                 let confirmation = batch.map(|it| it.confirmation.share()).unwrap_or_default();
                 let needs_it =
@@ -233,24 +232,30 @@ impl PortReads {
     fn poll_read<Q: Indexed>(
         &mut self,
         role: &Role,
-        DirectoryRead { query, read, path, confirmation, confirmed_after, fetches }: &mut DirectoryRead<Q>,
+        DirectoryRead { query, read, path, confirmation, timed_from, fetches }: &mut DirectoryRead<
+            Q,
+        >,
         waited: Duration,
         reply: Reply<'_>,
     ) -> Result<Progress, RpcError> {
         let (group, is_repeat, machine) = (read.shard.into(), reply.is_repeat, reply.machine);
         let progress = loop {
             if let Some(pending) = confirmation {
-                if let Some(progress) = self.confirm(group, pending, waited)? {
+                let asked_for = waited.saturating_sub(*timed_from);
+                if let Some(progress) = self.confirm(group, pending, asked_for)? {
                     return Ok(progress);
                 }
                 read.handle_prepared(self.present)?;
-                (*confirmation, *confirmed_after) = (None, waited);
+                (*confirmation, *timed_from) = (None, waited);
             }
-            if fetches.as_ref().is_some_and(Fetches::is_under_way) {
-                break self.look_again(waited, CONFIRMING_TIMEOUT);
+            if self.is_fetching(fetches, waited)? {
+                *timed_from = waited;
+                break Progress::Waiting;
             }
+            // A wait counts for less once its caller is crowded, and so can fall.
+            *timed_from = waited.min(*timed_from);
             // The index would take a second miss for a second reader.
-            if !fetches.as_ref().is_some_and(Fetches::has_begun)
+            if !fetches.has_begun()
                 && let Some(Timed { time, value: hit }) =
                     read.step_by_index(&self.node, role, query)?
             {
@@ -261,9 +266,9 @@ impl PortReads {
             match read.step(&self.node, role, query)? {
                 Step::Ready(answer) => {
                     break match self.send(role, query.scope(), *path, answer, reply)? {
-                        Progress::Answered(bytes) => Progress::Answered(
-                            bytes + fetches.as_ref().map_or(0, Fetches::work_bytes),
-                        ),
+                        Progress::Answered(bytes) => {
+                            Progress::Answered(bytes + fetches.work_bytes())
+                        }
                         left => left,
                     };
                 }
@@ -271,18 +276,15 @@ impl PortReads {
                     *confirmation = Some(Confirmation::default())
                 }
                 Step::NotYet(Obstacle::Blocked(_)) => {
-                    // A wait counts for less once its caller is crowded, and so can fall.
-                    *confirmed_after = waited.min(*confirmed_after);
-                    break self.look_again(waited - *confirmed_after, BLOCKED_TIMEOUT);
+                    break self.look_again(waited - *timed_from, BLOCKED_TIMEOUT);
                 }
                 Step::NotYet(Obstacle::Locked) => {
-                    break self.look_again(waited, CONFIRMING_TIMEOUT);
+                    break self.look_again(waited - *timed_from, CONFIRMING_TIMEOUT);
                 }
                 Step::NotYet(Obstacle::Cold(miss)) => {
-                    break match fetches.as_mut().is_some_and(|it| self.cold.fetch(miss, it)) {
-                        true => self.look_again(waited, CONFIRMING_TIMEOUT),
-                        false => Progress::LeftToHandler,
-                    };
+                    if !fetches.begin(miss, self.now) {
+                        break Progress::LeftToHandler;
+                    }
                 }
                 Step::NotYet(_) => break Progress::LeftToHandler,
             }
@@ -308,21 +310,32 @@ impl PortReads {
         waited: Duration,
     ) -> Result<Option<Progress>, RpcError> {
         let PortCall::Untraced(untraced) = call else { return Ok(None) };
-        if untraced.miss.is_none() && !untraced.fetches.is_under_way() {
+        loop {
+            if untraced.miss.take().is_some_and(|miss| !untraced.fetches.begin(miss, self.now)) {
+                return Ok(Some(Progress::LeftToHandler));
+            }
+            if self.is_fetching(&mut untraced.fetches, waited)? {
+                untraced.timed_from = waited;
+                return Ok(Some(Progress::Waiting));
+            }
             match self.begin(role, untraced.method, &untraced.message, untraced.batch.as_ref())? {
+                Some(PortCall::Untraced(Untraced { miss: None, .. })) => {
+                    let locked_for = waited.saturating_sub(untraced.timed_from);
+                    return Ok(Some(self.look_again(locked_for, CONFIRMING_TIMEOUT)));
+                }
                 Some(PortCall::Untraced(again)) => untraced.miss = again.miss,
-                Some(begun) => {
+                Some(mut begun) => {
+                    if let PortCall::Lookup(DirectoryRead { timed_from, .. })
+                    | PortCall::List(DirectoryRead { timed_from, .. }) = &mut begun
+                    {
+                        *timed_from = untraced.timed_from;
+                    }
                     *call = begun;
                     return Ok(None);
                 }
                 None => return Ok(Some(Progress::LeftToHandler)),
             }
         }
-        let Untraced { miss, fetches, .. } = untraced;
-        Ok(Some(match miss.take().is_none_or(|miss| self.cold.fetch(miss, fetches)) {
-            true => self.look_again(waited, CONFIRMING_TIMEOUT),
-            false => Progress::LeftToHandler,
-        }))
     }
 
     fn send<T: Serialize>(
@@ -374,17 +387,36 @@ impl PortReads {
         &mut self,
         role: &Role,
         &GetLayout { file, token, .. }: &GetLayout,
+        fetches: &mut Fetches,
         waited: Duration,
         reply: Reply<'_>,
-    ) -> Progress {
-        if crate::tokens::check(&self.node, role, file, token) != Ok(Ok(())) {
-            return Progress::LeftToHandler;
+    ) -> Result<Progress, RpcError> {
+        while !self.is_fetching(fetches, waited)? {
+            if crate::tokens::check(&self.node, role, file, token) != Ok(Ok(())) {
+                return Ok(Progress::LeftToHandler);
+            }
+            let layout =
+                self.node.try_read(file.home(), |it, state, _| it.files().layout(state, file));
+            return Ok(match layout {
+                Ok(Some(Ok(Some(layout)))) => reply.send(&Ok::<_, FsError>(layout)),
+                Ok(Some(Err(miss))) => match fetches.begin(miss, self.now) {
+                    true => continue,
+                    false => Progress::LeftToHandler,
+                },
+                Ok(None) => self.look_again(waited, CONFIRMING_TIMEOUT),
+                _ => Progress::LeftToHandler,
+            });
         }
-        match self.node.try_read(file.home(), |it, state, _| it.files().layout(state, file)) {
-            Ok(Some(Ok(Some(layout)))) => reply.send(&Ok::<_, FsError>(layout)),
-            Ok(None) => self.look_again(waited, CONFIRMING_TIMEOUT),
-            _ => Progress::LeftToHandler,
+        Ok(Progress::Waiting)
+    }
+
+    /// See [`ColdRows::is_fetching`]. However long that takes, the call stays here.
+    fn is_fetching(&mut self, fetches: &mut Fetches, waited: Duration) -> Result<bool, RpcError> {
+        let is_fetching = self.cold.is_fetching(fetches, self.now)?;
+        if is_fetching {
+            self.look_again(waited, Duration::MAX);
         }
+        Ok(is_fetching)
     }
 
     fn look_again(&mut self, waited: Duration, timeout: Duration) -> Progress {
@@ -471,7 +503,7 @@ impl FastPath for PortReads {
             Method::StatDir => {
                 Some(StatDir(self.begin_read(role, decode_call(message)?, None, batch)?))
             }
-            Method::GetLayout => Some(Layout(decode_call(message)?)),
+            Method::GetLayout => Some(Layout(decode_call(message)?, Fetches::default())),
             Method::Ask => Some(Ask(decode_call(message)?)),
             Method::GetMark => Some(GetMark),
             _ => None,
@@ -492,7 +524,7 @@ impl FastPath for PortReads {
             PortCall::DeadEnd(way) => {
                 Ok(reply.send(&Walked::<()> { dirs: way.dirs.clone(), answer: None }))
             }
-            PortCall::Layout(call) => Ok(self.poll_layout(role, call, waited, reply)),
+            PortCall::Layout(call, fetches) => self.poll_layout(role, call, fetches, waited, reply),
             PortCall::Untraced(_) => match self.poll_untraced(role, call, waited)? {
                 Some(progress) => Ok(progress),
                 None => self.poll(role, call, waited, reply),

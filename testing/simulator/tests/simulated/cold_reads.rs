@@ -145,9 +145,9 @@ fn a_disk_error_stops_the_node_though_its_reader_has_long_gone() {
 
 /// Each caller has a cold path of its own, and every other one asks for a name that is missing.
 #[test]
-fn a_batch_of_cold_reads_needs_no_handlers_unless_the_disk_is_slow() {
+fn a_batch_of_cold_reads_needs_no_handlers_however_slow_the_disk_is() {
     const CALLERS: usize = 24;
-    for (latency_ms, are_handed_over) in [(2, false), (200, true)] {
+    for latency_ms in [2, 200] {
         check(0..3, shape(), async |cluster| {
             let writer = cluster.caller(EAST).await?;
             for number in 0..CALLERS {
@@ -182,7 +182,7 @@ fn a_batch_of_cold_reads_needs_no_handlers_unless_the_disk_is_slow() {
             assert_eq!(found, [Ok(()), Err(FsError::NotFound)].repeat(CALLERS / 2));
             assert!(*fetched.lock() >= CALLERS, "the rows were in memory");
             let handed_over = counts(cluster, node).await.handed_over - before;
-            assert_eq!(handed_over > 2, are_handed_over, "{handed_over} went to handlers");
+            assert!(handed_over <= 2, "{handed_over} went to handlers");
             Ok(())
         });
     }
