@@ -4,7 +4,6 @@
 //! But a wide run is a costly way to hold one hot row, so once the room for runs has filled, only a
 //! scan brings a run in, or keeps it there.
 
-use std::hash::Hash;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -14,7 +13,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use smallvec::SmallVec;
 
 use crate::front::Front;
-use crate::row::Row;
+use crate::rows::Rows;
 use crate::run::Head;
 
 /// How much of a run is read at a time: a page of a listing. A flush copies all of each segment that it changes.
@@ -23,17 +22,15 @@ const SEGMENT_BYTES: usize = 192 << 10;
 /// The rest of a run that is larger is read from the store each time. A guess, which is some 70,000 entries.
 const MAX_FRONT_BYTES: usize = 8 << 20;
 
-/// What an item costs beyond its own bytes: its slot, half a slot to remember one that was evicted,
+/// What a run costs beyond its own bytes: its slot, half a slot to remember one that was evicted,
 /// their places in the hash table, and the count of references to its bytes.
-const ROW_OVERHEAD_BYTES: usize = 96;
 const RUN_OVERHEAD_BYTES: usize = 352;
 
-/// Guesses, by which the cache sizes its memory of what it has evicted.
+/// A guess, by which the cache sizes its memory of what it has evicted.
 const TYPICAL_RUN_BYTES: u64 = 4096;
-const TYPICAL_ROW_BYTES: u64 = 176;
 
 /// The cache is divided into this many parts, each with its own lock.
-const PARTS: usize = 64;
+pub const PARTS: usize = 64;
 
 /// Most keys fit inside, and then comparing them follows no pointer.
 pub type Key = SmallVec<[u8; 32]>;
@@ -44,22 +41,20 @@ pub struct Owner(pub u64);
 
 /// The cache that the [`Overlay`](crate::Overlay)s of one node share.
 pub struct Cache {
-    pub(crate) runs: Items<(Owner, Head), Arc<Front>>,
-    /// It also remembers which keys are absent.
-    pub(crate) rows: Items<u64, Row>,
+    pub(crate) runs: Runs,
+    pub(crate) rows: Rows,
     owners: AtomicU64,
     /// Whether the room for runs has ever been nearly full. It stays set, since finding out anew
     /// would take the lock of every part.
     has_filled: AtomicBool,
 }
 
-type Items<K, V> = quick_cache::sync::Cache<K, V, BySize, FixedState>;
+type Runs = quick_cache::sync::Cache<(Owner, Head), Arc<Front>, BySize, FixedState>;
 
 impl Cache {
     /// An empty cache that grows to `bytes`.
     pub fn new(bytes: u64) -> Cache {
-        let (runs, rows) =
-            (items(bytes / 3, TYPICAL_RUN_BYTES), items(bytes / 3 * 2, TYPICAL_ROW_BYTES));
+        let (runs, rows) = (runs(bytes / 3), Rows::new(bytes / 3 * 2));
         Cache { runs, rows, owners: AtomicU64::new(0), has_filled: AtomicBool::new(bytes == 0) }
     }
 
@@ -89,25 +84,16 @@ impl Cache {
     }
 }
 
-fn items<K: Eq + Hash, V: Clone>(bytes: u64, typical_bytes: u64) -> Items<K, V>
-where
-    BySize: Weighter<K, V>,
-{
+fn runs(bytes: u64) -> Runs {
     let mut options = OptionsBuilder::new();
     options.shards(PARTS).weight_capacity(bytes);
-    let options = options.estimated_items_capacity((bytes / typical_bytes) as usize).build();
+    let options = options.estimated_items_capacity((bytes / TYPICAL_RUN_BYTES) as usize).build();
     let options = options.expect("both capacities are set");
-    Items::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default())
+    Runs::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default())
 }
 
 #[derive(Clone)]
 pub struct BySize;
-
-impl Weighter<u64, Row> for BySize {
-    fn weight(&self, _: &u64, row: &Row) -> u64 {
-        (ROW_OVERHEAD_BYTES + row.size_bytes()) as u64
-    }
-}
 
 impl Weighter<(Owner, Head), Arc<Front>> for BySize {
     fn weight(&self, _: &(Owner, Head), front: &Arc<Front>) -> u64 {

@@ -13,7 +13,7 @@
 //! 1. `state` and `store`: the two interfaces, above and below.
 //! 2. `overlay`, `layer`, `records` and `order`: the writes that are still in memory, and how they are flushed.
 //!    `cells` is a shortcut to a machine's settings.
-//! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `row`, `run` and
+//! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `rows`, `run` and
 //!    `front` are what it holds, and `tables` what it need not. `resident` and `rehearsal` avoid waiting for the disk.
 //!    `detached` lets it scan without holding up the writer. `queue` keeps the heads of queues in memory.
 //! 4. `disk`: the real store, on fjall. `damage` says what becomes of files that are wrong, and
@@ -33,7 +33,7 @@ mod records;
 mod rehearsal;
 mod resident;
 mod room;
-mod row;
+mod rows;
 mod run;
 mod scarcity;
 mod sectors;

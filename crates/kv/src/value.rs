@@ -5,8 +5,6 @@ use std::ops::Deref;
 
 use bytes::Bytes;
 
-use crate::row::Row;
-
 pub const SHORT_BYTES: usize = 6;
 
 /// The bytes of one value.
@@ -17,8 +15,6 @@ pub struct ValueRef<'a>(pub(crate) Place<'a>);
 pub enum Place<'a> {
     Borrowed(&'a [u8]),
     Shared(Bytes),
-    /// The end of a cached row, from this byte on.
-    Row(Row, usize),
     /// So many of these.
     Short([u8; SHORT_BYTES], u8),
 }
@@ -31,7 +27,6 @@ impl Deref for ValueRef<'_> {
         match &self.0 {
             Place::Borrowed(bytes) => bytes,
             Place::Shared(bytes) => bytes,
-            Place::Row(row, start) => &row.bytes()[*start..],
             Place::Short(bytes, length) => &bytes[..usize::from(*length)],
         }
     }
