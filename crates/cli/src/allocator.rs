@@ -12,11 +12,15 @@ use std::ptr;
 
 use mimalloc::MiMalloc;
 
-/// The sizes of cached blocks are the first multiples of this, which is also their alignment.
+/// The sizes of small cached blocks are the first multiples of this, which is also the alignment of all.
 const STEP_BYTES: usize = 16;
-const CLASSES: usize = 64;
+const SMALL_CLASSES: usize = 64;
+const SMALL_BYTES: usize = SMALL_CLASSES * STEP_BYTES;
 
-/// What a thread keeps of each class, which comes to less than 450 KiB in all. Guesses, of about a batch of calls.
+/// Above those there are four sizes to each doubling, as in mimalloc, up to one that holds any usual block of the metadata store.
+const CLASSES: usize = SMALL_CLASSES + 12;
+
+/// What a thread keeps of each class, which comes to less than 650 KiB in all. Guesses, of about a batch of calls.
 const MAX_BLOCKS: usize = 31;
 const MAX_CLASS_BYTES: usize = 8 << 10;
 
@@ -41,13 +45,24 @@ thread_local! {
 
 impl Class {
     fn of(layout: Layout) -> Option<Class> {
-        let class = (layout.size() - 1) / STEP_BYTES;
+        let last = layout.size() - 1;
+        let class = match last.checked_ilog2().and_then(|it| it.checked_sub(SMALL_BYTES.ilog2())) {
+            None => last / STEP_BYTES,
+            Some(doublings) => {
+                let quarters = (last >> doublings) / (SMALL_BYTES / 4) - 4;
+                SMALL_CLASSES + 4 * doublings as usize + quarters
+            }
+        };
         (class < CLASSES && layout.align() <= STEP_BYTES).then_some(Class(class))
     }
 
     fn layout(self) -> Layout {
+        let size = match self.0.checked_sub(SMALL_CLASSES) {
+            None => (self.0 + 1) * STEP_BYTES,
+            Some(above) => (SMALL_BYTES / 4 * (5 + above % 4)) << (above / 4),
+        };
         // SAFETY: the alignment is a power of two, and the size is small.
-        unsafe { Layout::from_size_align_unchecked((self.0 + 1) * STEP_BYTES, STEP_BYTES) }
+        unsafe { Layout::from_size_align_unchecked(size, STEP_BYTES) }
     }
 
     fn take(self) -> Option<*mut u8> {
@@ -63,7 +78,7 @@ impl Class {
         STACKS.with(|stacks| {
             let Stack { len, blocks } = &stacks[self.0];
             let has_room = len.get() < MAX_BLOCKS
-                && (len.get() + 1) * self.layout().size() <= MAX_CLASS_BYTES
+                && len.get() * self.layout().size() < MAX_CLASS_BYTES
                 && REAPER.try_with(|_| ()).is_ok();
             if has_room {
                 blocks[len.replace(len.get() + 1)].set(block);
@@ -133,6 +148,8 @@ unsafe impl GlobalAlloc for Allocator {
 mod tests {
     use std::hint::black_box;
 
+    use super::*;
+
     #[test]
     fn the_block_that_was_freed_last_is_used_next() {
         let address = |bytes| {
@@ -140,6 +157,16 @@ mod tests {
             block.as_ptr().addr()
         };
         assert_eq!(address(100), address(112));
+        assert_eq!(address(4200), address(5120));
+    }
+
+    #[test]
+    fn each_size_has_the_smallest_class_that_holds_it() {
+        let size_of = |class| Class(class).layout().size();
+        for size in 1..20_000 {
+            let class = Class::of(Layout::array::<u8>(size).unwrap()).map(|it| it.0);
+            assert_eq!(class, (0..CLASSES).find(|&it| size_of(it) >= size));
+        }
     }
 
     #[test]
