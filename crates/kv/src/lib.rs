@@ -50,6 +50,7 @@ pub use overlay::{Changes, Overlay};
 pub use rehearsal::Rehearsal;
 pub use resident::Miss;
 pub use room::Room;
+pub use rows::PackedCache;
 pub use run::IN_RUN;
 pub use scarcity::{is_lack_of_room, max_open_files};
 pub use sectors::write_again;

@@ -52,7 +52,7 @@ impl<'a> Record<'a> {
         }
     }
 
-    /// No key is as long as 64 KiB, and no node has 2^48 states in its life.
+    /// No node has 2^48 states in its life.
     fn write(&self, bytes: &mut [u8]) {
         let (head, value) = (self.owner.0 << u16::BITS | self.key.len() as u64, self.value);
         bytes[..VALUE_BYTES_AT].copy_from_slice(&head.to_le_bytes());

@@ -120,6 +120,31 @@ impl Rows {
     }
 }
 
+/// A cache of the same kind for any short keys and values.
+pub struct PackedCache(Rows);
+
+impl PackedCache {
+    /// An empty one that grows to about `bytes`. It keeps no item that takes over a 64th of that.
+    pub fn new(bytes: u64) -> PackedCache {
+        PackedCache(Rows::new(bytes))
+    }
+
+    /// The value at `key`, if that is cached.
+    pub fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.0.get(Owner(0), key).flatten()
+    }
+
+    /// Replaces any value that `key` had.
+    pub fn insert(&self, key: &[u8], value: &[u8]) {
+        self.0.insert(Owner(0), key, Some(value));
+    }
+
+    /// Forgets the value at `key`.
+    pub fn remove(&self, key: &[u8]) {
+        self.0.update(Owner(0), key, None);
+    }
+}
+
 impl Part {
     fn find(&self, hash: u32, owner: Owner, key: &[u8]) -> Option<Slot> {
         let is_match = |slot: &Slot| {
@@ -152,7 +177,7 @@ impl Part {
 
     fn add(&mut self, hash: u32, queue: usize, record: Record) {
         let bytes = record.size_bytes() + SLOT_BYTES;
-        if bytes > self.capacity_bytes.min(ABSENT) {
+        if bytes > self.capacity_bytes.min(ABSENT) || record.key.len() > u16::MAX.into() {
             return;
         }
         while self.size_bytes() + bytes > self.capacity_bytes {

@@ -1,40 +1,22 @@
 //! The paths that a node has met, each found with one probe. Each is a fact about a stretch of the past, so
 //! none is ever wrong: whether a path still holds is for the shard at its end to say.
 
-use std::sync::Arc;
-
-use foldhash::fast::FixedState;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, Weighter};
 use smallvec::SmallVec;
+use tidewater_kv::PackedCache;
 use tidewater_protocol::by_path::Link;
-use tidewater_protocol::{Name, Time, Timed};
+use tidewater_protocol::{Name, Time, Timed, codec};
 
-/// About three thousand directories. Memory is taken only as it is needed.
-const MIN_BYTES: u64 = 1 << 20;
+/// About twenty thousand directories, and enough to keep a path of 64 KiB. Memory is taken only as it is needed.
+const MIN_BYTES: u64 = 4 << 20;
 
-/// What a path costs beside its links and the bytes of a long key: its slot, half a slot to remember one that was
-/// evicted, and their places in the hash table.
-const PATH_BYTES: usize = 208;
-const LOCKS: usize = 16;
-
-/// The names of a path, each after a slash. Most fit in the slot itself, which spares a cache miss.
-type Key = SmallVec<[u8; 56]>;
+/// The names of a path, each after a slash. Most fit on the stack.
+type Key = SmallVec<[u8; 128]>;
 
 /// The links along a path, and a time at which the coordinator had them all.
-pub type Chain = Timed<Arc<[Link]>>;
+pub type Chain = Timed<Vec<Link>>;
 
-pub struct KnownPaths(Cache<Key, Chain, InBytes, FixedState>);
-
-#[derive(Clone)]
-struct InBytes;
-
-impl Weighter<Key, Chain> for InBytes {
-    fn weight(&self, key: &Key, chain: &Chain) -> u64 {
-        let key_bytes = if key.spilled() { key.capacity() } else { 0 };
-        (PATH_BYTES + key_bytes + size_of_val(&*chain.value)) as u64
-    }
-}
+/// Each chain is kept encoded.
+pub struct KnownPaths(PackedCache);
 
 fn key_of<'a>(names: impl IntoIterator<Item = &'a Name>) -> Key {
     let mut key = Key::new();
@@ -48,27 +30,19 @@ fn key_of<'a>(names: impl IntoIterator<Item = &'a Name>) -> Key {
 impl KnownPaths {
     /// It grows to about `bytes`, so that a node with little memory can be told so.
     pub fn new(bytes: u64) -> KnownPaths {
-        let bytes = bytes.max(MIN_BYTES);
-        let options = OptionsBuilder::new()
-            .shards(LOCKS)
-            .estimated_items_capacity(bytes as usize / (2 * PATH_BYTES))
-            .weight_capacity(bytes)
-            .build();
-        let options = options.expect("both capacities are given");
-        let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
-        KnownPaths(Cache::with_options(options, InBytes, hasher, lifecycle))
+        KnownPaths(PackedCache::new(bytes.max(MIN_BYTES)))
     }
 
     /// The links along the whole of `names`.
     pub fn chain(&self, names: &[Name]) -> Option<Chain> {
-        self.0.get(&key_of(names))
+        self.get(&key_of(names))
     }
 
     /// Takes in all the `links` that the coordinator had along `names` at `time`.
     pub fn learn(&self, names: &[Name], links: &[Link], time: Time) {
         match links.len() == names.len() && !names.is_empty() {
-            true => self.0.insert(key_of(names), Timed { time, value: links.into() }),
-            false => drop(self.0.remove(&key_of(names))),
+            true => self.insert(&key_of(names), links, time),
+            false => self.0.remove(&key_of(names)),
         }
     }
 
@@ -76,11 +50,18 @@ impl KnownPaths {
     /// already has a better `since`.
     pub fn overhear(&self, names: &[Name], links: &[Link], name: &Name, link: Timed<Link>) {
         let key = key_of(names.iter().chain([name]));
-        let known = self.0.peek(&key).and_then(|chain| chain.value.last().map(|last| last.id));
+        let known = self.get(&key).and_then(|chain| chain.value.last().map(|last| last.id));
         if known != Some(link.value.id) {
-            let value = links.iter().copied().chain([link.value]).collect();
-            self.0.insert(key, Timed { time: link.time, value });
+            self.insert(&key, &[links, &[link.value]].concat(), link.time);
         }
+    }
+
+    fn get(&self, key: &[u8]) -> Option<Chain> {
+        Some(codec::decode(&self.0.get(key)?).expect("it was encoded here"))
+    }
+
+    fn insert(&self, key: &[u8], links: &[Link], time: Time) {
+        self.0.insert(key, &codec::encode_in(&Timed { time, value: links }, &mut [0; 256]));
     }
 }
 
