@@ -235,3 +235,15 @@ The calls that the fifth run never sent were all on two machines of the load, wh
 4. **These machines.** A bare echo misses the bounds at every rate, and which machines are starved changes within minutes.
 
 The two clusters took 663 core-hours.
+
+## The fifth run
+
+### The question
+
+One machine can show that a set steps around a starved node, but it cannot offer the load, and it drops no unsynced write. So only separate machines can say:
+
+1. With sets of five, and a load that is dealt out by each machine's speed, are 2,000,000 calls a second served for two minutes, with no failed call?
+2. How much of that is left when each metadata node has memory for only a third of its store?
+3. Does a power cut of two whole sets under load lose anything that was confirmed, and is the primary back within 30 s of their start? What does a minute's cut of a region cost?
+
+A trial on 22 machines comes first, with one set in each of two regions and the same load on each node. It tries the scripts, and says whether 5 cores are enough for a machine.
