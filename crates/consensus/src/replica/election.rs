@@ -6,11 +6,10 @@
 use raft::StateRole;
 use tidewater_protocol::NodeId;
 
-use super::steering::STEADY_TICKS;
 use super::{Context, Replica, raft_id};
 use crate::Machine;
 use crate::history::JUMP_TERMS;
-use crate::links::SILENCE_TICKS;
+use crate::links::{SILENCE_TICKS, STEADY_TICKS};
 use crate::message::Message;
 
 /// How long each voter has to win before the next one stands.

@@ -3,13 +3,11 @@
 use tidewater_protocol::NodeId;
 
 use super::{Context, Replica};
+use crate::links::STEADY_TICKS;
 use crate::members::MemberRole;
 use crate::message::{Message, Report};
 use crate::payload::Payload;
 use crate::{Machine, Placement};
-
-/// Leadership moves only after this long, and only to a node that has been willing for as long.
-pub const STEADY_TICKS: u64 = 20;
 
 /// A hand-over that takes this long is given up, and not tried again for a while.
 const HAND_OVER_TICKS: u64 = 4;
@@ -160,9 +158,14 @@ impl<M: Machine> Replica<M> {
 
     /// The first voter in the order of succession that is fit to lead, unless that is this one.
     fn successor(&self, cx: &Context<M>) -> Option<NodeId> {
+        let may_stay = self.wanted(cx).part(cx.me) == MemberRole::Voter;
         let is_trusted = |node| match cx.must_hand_over() {
             true => cx.links.is_willing(node, 0),
-            false => cx.links.is_willing(node, STEADY_TICKS) && !cx.links.is_on_probation(node),
+            false => {
+                cx.links.is_willing(node, STEADY_TICKS)
+                    && !cx.links.is_on_probation(node)
+                    && !(may_stay && cx.links.is_flapping(node))
+            }
         };
         let is_fit = |&node: &NodeId| match node == cx.me {
             true => !cx.must_hand_over(),
