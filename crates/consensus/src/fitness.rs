@@ -1,7 +1,7 @@
 //! What a node's server thinks of it as a leader, beside the other voters. Only time depends on it.
 
-/// It counts only while every other voter is willing to lead and reaches as many learners. So at most one node of a set steps
-/// back, and never the only one that can do the work.
+/// It counts only while a majority of the set are willing to lead and reach as many learners. So only a minority steps
+/// back, and never the only node that can do the work.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Fitness {
     /// It leads its share of the groups.

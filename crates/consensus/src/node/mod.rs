@@ -93,6 +93,8 @@ pub struct Node<M: Machine> {
     peers_in_all: BTreeSet<NodeId>,
     /// As its server has last said.
     fitness: Fitness,
+    /// As of the last tick.
+    is_handing_over: bool,
     /// See [`Host::pause`](crate::Host::pause) and [`Host::fence`](crate::Host::fence).
     paused_until_tick: u64,
     is_fenced: bool,
@@ -232,9 +234,11 @@ impl<M: Machine> Node<M> {
         let lags = awake.iter().map(|group| self.replicas[group].lag());
         self.cx.handle_lag(lags.fold(0, u64::saturating_add));
         let can_stand_in = |&it: &_| self.cx.links.can_stand_in(it, self.missed_learners);
-        let mut others = self.peers_in_all.iter().filter(|&&it| it != self.cx.me);
-        let is_spare = others.clone().count() > 1 && others.all(can_stand_in);
+        let others = self.peers_in_all.iter().filter(|&&it| it != self.cx.me);
+        let is_spare =
+            2 * others.clone().filter(|it| can_stand_in(it)).count() > others.count() + 1;
         self.cx.fitness = if is_spare { self.fitness } else { Fitness::Fit };
+        self.log_hand_over();
         self.cx.willing = !self.cx.must_hand_over()
             && self.cx.fitness == Fitness::Fit
             && !is_outreached
@@ -263,6 +267,23 @@ impl<M: Machine> Node<M> {
         self.resting.handle_tick(&mut self.cx.links, is_beat);
         self.seals.handle_tick();
         self.has_ticked = true;
+    }
+
+    /// Says once why this node gives up all of its groups.
+    fn log_hand_over(&mut self) {
+        let cx = &self.cx;
+        if !std::mem::replace(&mut self.is_handing_over, cx.must_hand_over())
+            && self.is_handing_over
+        {
+            let Context { is_leaving, is_disk_stalled, fitness, outreached_ticks, .. } = cx;
+            tracing::info!(
+                is_leaving,
+                is_disk_stalled,
+                ?fitness,
+                outreached_ticks,
+                "handing over its groups"
+            );
+        }
     }
 
     /// Whether it votes in any group.

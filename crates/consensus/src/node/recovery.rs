@@ -119,6 +119,7 @@ impl<M: Machine> Node<M> {
             paused_until_tick: 0,
             is_fenced: config.epoch.is_fenced,
             fitness: Default::default(),
+            is_handing_over: false,
             farewells: Vec::new(),
         })
     }

@@ -5,9 +5,9 @@ use tokio::sync::oneshot;
 
 use super::cluster::{Cluster, placement};
 use super::script::{FIRST, poll};
-use crate::Limits;
 use crate::message::{Message, Position};
 use crate::node::Request;
+use crate::{Fitness, Limits};
 
 fn many_groups(voters: &[u32]) -> Cluster {
     Cluster::found(placement(1, voters, &[]), 258, Limits::default())
@@ -132,6 +132,37 @@ fn a_suspect_that_comes_back_is_on_probation() {
     assert!(is_spread_over(&cluster, &[2, 3]));
     run_with_writes(&mut cluster, 2000);
     assert!(is_spread_over(&cluster, &[1, 2, 3]));
+}
+
+#[test]
+fn a_voter_that_keeps_falling_silent_is_not_handed_its_groups_after_each_time() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 30, Limits::default());
+    let (before, away_and_back) = (terms(&mut cluster), 2 * led(&cluster, 1) as u64);
+    for _ in 0..10 {
+        run_with_writes(&mut cluster, 7000);
+        stall(&mut cluster, &[1], 600);
+    }
+    run_with_writes(&mut cluster, 33_000);
+    assert!(is_spread_over(&cluster, &[1, 2, 3]));
+    assert_eq!((terms(&mut cluster) - before) / away_and_back, 3);
+
+    cluster.run(30_000);
+    stall(&mut cluster, &[1], 600);
+    cluster.run(6000);
+    assert!(is_spread_over(&cluster, &[1, 2, 3]), "its lapses are forgotten in time");
+}
+
+#[test]
+fn two_unfit_voters_of_five_both_give_up_their_groups() {
+    let mut cluster = many_groups(&[1, 2, 3, 4, 5]);
+    for id in [1, 2] {
+        cluster.ask(id, Request::SetFitness(Fitness::Unfit));
+        cluster.run(1000);
+    }
+    assert_eq!([1, 2].map(|id| led(&cluster, id)), [0, 0]);
+    cluster.ask(3, Request::SetFitness(Fitness::Unfit));
+    cluster.run(5000);
+    assert!(led(&cluster, 3) > 0, "a majority goes on leading");
 }
 
 #[test]
