@@ -75,6 +75,14 @@ fn stands_out(own: Option<u32>, peers: &[Option<u32>], margin_us: u32) -> bool {
     is_most(peers.iter().flatten().filter(|&&peer| is_quicker(peer)).count(), peers.len())
 }
 
+/// Whether a reader would wait longer at the peers, even if `own` is late for each of its reads. A starved node's timers stay late
+/// however many readers leave, and it would go on to send them all to peers that cannot carry them.
+fn are_slower(peers_lookup_us: &[Option<u32>], own: Strain) -> bool {
+    let own_us = own.lookup_us.unwrap_or(0).saturating_add(own.lateness_us.unwrap_or(0));
+    let slower = peers_lookup_us.iter().filter(|&&it| it > Some(own_us));
+    2 * slower.count() >= peers_lookup_us.len()
+}
+
 fn is_most(count: usize, peers: usize) -> bool {
     2 * count > peers + 1
 }
@@ -106,8 +114,17 @@ impl Judge {
         }
         self.periods = self.periods.saturating_add(1);
 
+        // A node behind a full link hears none of its peers in time, and must not take that for its recovery.
+        if self.shed_lots > 0
+            && !peers.is_empty()
+            && peers.iter().all(|it| it.lateness_us.is_none())
+        {
+            return;
+        }
+
         let is_late = stands_out(own.lateness_us, &lateness, LATENESS_MARGIN_US);
-        let is_slow = is_late || stands_out(own.lookup_us, &lookups, LOOKUP_MARGIN_US);
+        let is_slow = (is_late && !are_slower(&lookups, own))
+            || stands_out(own.lookup_us, &lookups, LOOKUP_MARGIN_US);
         let is_stalling = own.lateness_us >= Some(STALLING_US);
         let successors = match is_stalling {
             true => peers.iter().map(|it| it.lateness_us).collect(),
@@ -212,6 +229,21 @@ mod tests {
         assert_eq!(after(judge, 17, well, &[]), (1, Strained));
         assert_eq!(after(judge, 28, well, &[]), (0, Fit));
         assert_eq!(after(judge, 12, slow, &[well; 2]), (15, Unfit));
+    }
+
+    #[test]
+    fn a_starved_node_takes_readers_back_from_peers_that_are_full() {
+        let (judge, starved) = (&mut Judge::default(), strain(4, 8));
+        assert_eq!(after(judge, 10, starved, &[strain(2, 1); 2]), (15, Unfit));
+        assert_eq!(after(judge, 21, starved, &[strain(40, 1); 2]), (8, Unfit));
+    }
+
+    #[test]
+    fn a_node_that_hears_none_of_its_peers_takes_no_readers_back() {
+        let (judge, slow) = (&mut Judge::default(), strain(151, 1));
+        assert_eq!(after(judge, 5, slow, &[strain(25, 1); 2]).0, 6);
+        assert_eq!(after(judge, 30, slow, &[Strain::default(); 2]).0, 6);
+        assert_eq!(after(judge, 30, slow, &[Strain::default(), slow]).0, 0);
     }
 
     #[test]

@@ -83,6 +83,7 @@ pub async fn watch(node: Arc<Node>, traffic: Arc<Traffic>) {
         let peers = if judge.wants_peers(own) { ask_peers(&node).await } else { Vec::new() };
         judge.handle_period(own, &peers, || node.lagging() > 0);
         node.outlier.shed_lots.store(judge.shed_lots(), Relaxed);
+        tracing::debug!(?own, ?peers, shed_lots = judge.shed_lots(), "a period has ended");
         if std::mem::replace(&mut fitness, judge.fitness()) != fitness {
             tracing::info!(?fitness, ?own, ?peers, "compared with its replica set");
             node.host.set_fitness(fitness).await;
