@@ -59,6 +59,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [cold-reads](cold-reads.md): why an aged cluster took 5.5 requests a call
 - [stalls-that-grow](stalls-that-grow.md): why 200 ms became seconds
 - [outliers](outliers.md): a node that is slow without halting
+- [starved-sets](starved-sets.md): leaders that flap, and readers that are sent to full peers
 - [silence](silence.md): threads for consensus and handshakes, and one timeout for clients, which lost
 - [troubles-at-full-size](troubles-at-full-size.md): faults, floods and a cold start with 40,000 clients
 - [a-writes-budget](a-writes-budget.md): what a write costs, cause by cause, and the untaken design with one leader
