@@ -49,7 +49,7 @@ pub use coordinator::Coordinator;
 pub use inspection::Inspection;
 pub use registry::Registry;
 pub use rules::quotas::{charge, chargeable, ended_file, ending_place, lasting_charge};
-pub use rules::validate;
+pub use rules::{validate, validate_at_any_depth};
 pub use shard::Shard;
 pub use tally::clear_tally;
 

@@ -50,7 +50,12 @@ pub async fn validate(
     node.callers.count_write(&context.role, context.line.machine(), request);
     confine_reader(&context.role, request)?;
     take_key(context, &mut request.op)?;
-    if let Err(no) = tidewater_namespace::validate(request, &node.map.read()) {
+    let check = match (&*context.role, &request.op) {
+        // It is an expiry, or a client's removal that the first node has checked.
+        (Role::Meta(_), Op::Remove { .. }) => tidewater_namespace::validate_at_any_depth,
+        _ => tidewater_namespace::validate,
+    };
+    if let Err(no) = check(request, &node.map.read()) {
         return Ok(Err(no));
     }
     if let Err(no) = crate::tokens::check_join(node, &context.role, request)? {

@@ -27,7 +27,7 @@ use tidewater_protocol::{
 };
 
 use conditions::Stage;
-pub use validate::validate;
+pub use validate::{validate, validate_at_any_depth};
 
 /// The root's permissions until someone changes them. As in `/tmp`, anyone can make a start.
 pub const ROOT_ACCESS: Access = Access { mode: 0o1777, uid: 0, gid: 0 };

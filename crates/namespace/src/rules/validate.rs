@@ -20,7 +20,6 @@ const MAX_RELIED_ON: usize = 8 * MAX_DEPTH;
 
 /// Checks a request before it is logged. A repeat gets the same answer, so none need be stored.
 pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
-    let Mutate { op, conditions, .. } = request;
     if request.dirs().any(|dir| dir.via.len() > MAX_DEPTH)
         || request.detours().count() > MAX_DETOURS
         || request.detours().filter(|it| matches!(it, Detour::Entry(..))).count() > MAX_PASSED
@@ -28,6 +27,12 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
     {
         return Err(FsError::NameTooLong);
     }
+    validate_at_any_depth(request, map)
+}
+
+/// The same with no limit on its paths. That is for an expiry, or a file deep enough in a tree would never go.
+pub fn validate_at_any_depth(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
+    let Mutate { op, conditions, .. } = request;
     let held = conditions.iter().filter_map(Condition::lease).map(|it| it.on.clone());
     if held.chain(op.leased()).any(|on| !map.shards.contains(on.shard(map.shards))) {
         return Err(FsError::Invalid);
