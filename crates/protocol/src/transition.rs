@@ -185,7 +185,7 @@ pub enum Grant {
 }
 
 /// An operator's word that no other region is being promoted. A node of the primary then confirms writes without a
-/// lease, until it is next granted one.
+/// lease, for as long as a majority of its replica set have had this word and no renewal since.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GoAlone;
 call!(GoAlone => ());

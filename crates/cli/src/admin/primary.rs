@@ -133,7 +133,7 @@ impl GoAlone {
                 "a change of the primary has begun, and may have been decided; run `admin promote` or `move-primary` again"
             ));
         }
-        // One node that has the word hands it to its neighbours, and nothing takes it back. So none is told before all are counted.
+        // Nothing takes the word back, and a node of 0.3.0 hands it to its neighbours. So none is told before all are counted.
         if !most_of_each_set_answer(client, &Hello { map_version: map.version }).await {
             bail!(Exit::no(format!(
                 "too few metadata nodes of {name} answer; see `tidewater status`"

@@ -83,6 +83,31 @@ fn a_lone_primary_goes_on_at_the_operators_word_until_another_region_is_back() {
 }
 
 #[test]
+fn a_voter_that_has_missed_the_end_of_the_operators_word_cannot_revive_it() {
+    check(0..4, Shape { sets: 1, ..shape() }, async |cluster| {
+        let east = cluster.caller(EAST).await?;
+        let sleeper = cluster.world.pick(&cluster.nodes(EAST, NodeKind::Meta));
+        let cut = cut_off(cluster, EAST);
+        sleep(31 * SECOND).await;
+        go_alone(cluster).await;
+        east.must("mkdir /alone").await?;
+        let asleep = Route::between(Side::of([&sleeper.machine]), Side::Rest);
+        let asleep = cluster.world.afflict(asleep, Trouble::Cut);
+        cluster.world.mend(cut);
+        sleep(20 * SECOND).await;
+
+        let cut = cut_off(cluster, EAST);
+        sleep(40 * SECOND).await;
+        cluster.world.mend(asleep);
+        sleep(20 * SECOND).await;
+        assert!(!east.call("mkdir /refused").await.is_applied());
+        cluster.world.mend(cut);
+        sleep(15 * SECOND).await;
+        Ok(())
+    });
+}
+
+#[test]
 fn a_primary_without_its_lease_purges_nothing() {
     let mut shape = Shape { sets: 1, storage_nodes: 3, retention: 2 * SECOND, ..shape() };
     shape.care.region_grace = 40 * SECOND;
