@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use jiff::Timestamp;
 use serde::Serialize;
@@ -101,58 +101,7 @@ impl Revoke {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
         let serials = self.credentials.iter().map(|it| self.serial_of(cluster, it));
         let serials = serials.collect::<Result<BTreeSet<_>>>()?;
-        let (own, client) = (cluster.options.cluster_file()?, &cluster.client);
-        if own.role()? != Role::Admin {
-            return Err(tidewater_client::Error::Forbidden.into());
-        }
-        let mut map = (*client.map()).clone();
-        map.revoked.extend(&serials);
-        map.validate().map_err(Exit::no)?;
-        let records = serials.iter().map(|&it| own.revoke(it)).collect::<Result<Vec<_>, _>>()?;
-        let (mut unaware, mut silent) = (Vec::new(), Vec::new());
-        let handed = map.nodes.iter().map(async |(&id, node)| {
-            (node.name.as_str(), hand_over(client.peers().node(id, &node.address), &records).await)
-        });
-        for (name, refused) in join_all(handed).await {
-            match refused {
-                Ok(refused) if refused == serials => {}
-                Ok(_) => unaware.push(name),
-                Err(_) => silent.push(name),
-            }
-        }
-        if !unaware.is_empty() || silent.len() == map.nodes.len() {
-            let names = [unaware, silent].concat().join(", ");
-            bail!(Exit::retry_later(format!("these have not taken the revocation: {names}")));
-        }
-        // The registry changes the map by itself. The next command should start from that map, if this region can have it.
-        let is_in_map = async {
-            while !serials.is_subset(&client.map().revoked) {
-                sleep(POLL_PERIOD / 5).await;
-                drop(client.refresh_map().await);
-            }
-            // Clients learn from the map, whichever node they ask.
-            let version = client.map().version;
-            while client
-                .status()
-                .await
-                .is_ok_and(|all| all.nodes.values().any(|it| it.map_version < version))
-            {
-                sleep(POLL_PERIOD / 5).await;
-            }
-        };
-        drop(timeout(MAP_TIMEOUT.min(cluster.options.timeout), is_in_map).await);
-        output::lines([match silent.join(", ") {
-            names if names.is_empty() => "Revoked, on every node.".into(),
-            names => format!(
-                "Revoked. These did not answer, and will hear of it when they are back: {names}.\n\
-                 If they are only cut off from here, they serve it until then. Run this again where they can be reached."
-            ),
-        }])?;
-        let Some(deployment) = cluster.options.deployment() else { return Ok(()) };
-        let lines = deployment.note_revoked(&serials)?;
-        let advice = "A client that starts knows only what its cluster file says. In each that was issued before, \
-                      add this to `authority`, below the certificate:";
-        output::lines(lines.first().map(|_| advice.to_owned()).into_iter().chain(lines))
+        output::lines(revoke(cluster, &serials).await?)
     }
 
     fn serial_of(&self, cluster: &Cluster<'_>, given: &str) -> Result<Serial> {
@@ -194,6 +143,89 @@ impl Revoke {
             _ => Ok(serial),
         }
     }
+}
+
+/// Revokes the credentials of the nodes that have left the cluster. A node whose file is still in the deployment
+/// has not left, though the map may lack it.
+pub async fn revoke_departed(cluster: &Cluster<'_>) -> Result<()> {
+    let Some(deployment) = cluster.options.deployment() else {
+        eprintln!(
+            "no credential is revoked, since they were not issued here; see `tidewater admin revoke`"
+        );
+        return Ok(());
+    };
+    let (map, mut serials) = (cluster.client.map(), BTreeSet::new());
+    for (serial, Issued { role, holder, .. }) in deployment.issued()? {
+        if let Some(id) = role.parse::<Role>().ok().and_then(|it| it.node())
+            && !map.nodes.contains_key(&id)
+            && !map.revoked.contains(&serial)
+            && deployment.id_of(&holder)? != Some(id)
+        {
+            serials.insert(serial);
+        }
+    }
+    if !serials.is_empty() {
+        let said = revoke(cluster, &serials).await.context("its credentials are not revoked")?;
+        said.iter().for_each(|line| eprintln!("{line}"));
+    }
+    Ok(())
+}
+
+/// Returns what to tell the operator.
+async fn revoke(cluster: &Cluster<'_>, serials: &BTreeSet<Serial>) -> Result<Vec<String>> {
+    let (own, client) = (cluster.options.cluster_file()?, &cluster.client);
+    if own.role()? != Role::Admin {
+        return Err(tidewater_client::Error::Forbidden.into());
+    }
+    let mut map = (*client.map()).clone();
+    map.revoked.extend(serials);
+    map.validate().map_err(Exit::no)?;
+    let records = serials.iter().map(|&it| own.revoke(it)).collect::<Result<Vec<_>, _>>()?;
+    let (mut unaware, mut silent) = (Vec::new(), Vec::new());
+    let handed = map.nodes.iter().map(async |(&id, node)| {
+        (node.name.as_str(), hand_over(client.peers().node(id, &node.address), &records).await)
+    });
+    for (name, refused) in join_all(handed).await {
+        match refused {
+            Ok(refused) if refused == *serials => {}
+            Ok(_) => unaware.push(name),
+            Err(_) => silent.push(name),
+        }
+    }
+    if !unaware.is_empty() || silent.len() == map.nodes.len() {
+        let names = [unaware, silent].concat().join(", ");
+        bail!(Exit::retry_later(format!("these have not taken the revocation: {names}")));
+    }
+    // The registry changes the map by itself. The next command should start from that map, if this region can have it.
+    let is_in_map = async {
+        while !serials.is_subset(&client.map().revoked) {
+            sleep(POLL_PERIOD / 5).await;
+            drop(client.refresh_map().await);
+        }
+        // Clients learn from the map, whichever node they ask.
+        let version = client.map().version;
+        while client
+            .status()
+            .await
+            .is_ok_and(|all| all.nodes.values().any(|it| it.map_version < version))
+        {
+            sleep(POLL_PERIOD / 5).await;
+        }
+    };
+    drop(timeout(MAP_TIMEOUT.min(cluster.options.timeout), is_in_map).await);
+    let mut said = vec![match silent.join(", ") {
+        names if names.is_empty() => "Revoked, on every node.".into(),
+        names => format!(
+            "Revoked. These did not answer, and will hear of it when they are back: {names}.\n\
+                 If they are only cut off from here, they serve it until then. Run this again where they can be reached."
+        ),
+    }];
+    let Some(deployment) = cluster.options.deployment() else { return Ok(said) };
+    let lines = deployment.note_revoked(serials)?;
+    let advice = "A client that starts knows only what its cluster file says. In each that was issued before, \
+                      add this to `authority`, below the certificate:";
+    said.extend(lines.first().map(|_| advice.to_owned()).into_iter().chain(lines));
+    Ok(said)
 }
 
 /// Returns the serials of `records` that the node has stored, and refuses.

@@ -142,7 +142,7 @@ impl Replace {
             }
             // An earlier run changed the map for the last time, but may not have got to the files.
             Err(_) if sets.concat().contains(&new) => {
-                cluster.update_files_without(&map, &self.old)?;
+                cluster.see_off(&map, &self.old).await?;
                 let Replace { old, new } = self;
                 return output::lines([format!("{new} has a place, and there is no node {old}.")]);
             }
@@ -177,7 +177,7 @@ impl Place {
     }
 }
 
-/// Take a node that holds nothing out of the cluster
+/// Take a node that holds nothing out of the cluster, and revoke its credentials
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin drain s3 && tidewater admin remove s3")]
 pub struct Remove {
@@ -342,9 +342,11 @@ impl Cluster<'_> {
         super::update_files(self.options, map)
     }
 
-    fn update_files_without(&self, map: &ClusterMap, removed: &str) -> Result<()> {
+    /// Takes a node that `map` no longer has out of the deployment's files, and revokes its credentials.
+    async fn see_off(&self, map: &ClusterMap, removed: &str) -> Result<()> {
         self.options.deployment().map_or(Ok(()), |it| it.remove_node(removed))?;
-        self.update_files(map)
+        self.update_files(map)?;
+        super::credentials::revoke_departed(self).await
     }
 
     /// Why a node cannot be removed, if it cannot.
@@ -393,7 +395,7 @@ impl Cluster<'_> {
                         region_named(&map, &NodeConfig::load(&file)?.region)?,
                     )?;
                 }
-                return self.update_files_without(&map, name).and_then(|()| is_gone());
+                return self.see_off(&map, name).await.and_then(|()| is_gone());
             }
             found => found?,
         };
@@ -413,7 +415,7 @@ impl Cluster<'_> {
         }
         map.nodes.remove(&id);
         self.set_map(map.clone()).await?;
-        self.update_files_without(&map, name)?;
+        self.see_off(&map, name).await?;
         is_gone()
     }
 

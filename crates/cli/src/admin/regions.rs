@@ -5,26 +5,33 @@
 
 use anyhow::{Context, Result, bail};
 use futures::TryFutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tidewater_check::{Depth, whole_in_none};
 use tidewater_client::{Client, Error, OVERDUE_COPY, Policies};
-use tidewater_protocol::{ClusterMap, NodeKind, PrimaryEpoch, RegionId, RegionState};
+use tidewater_protocol::reconcile::GetBookmark;
+use tidewater_protocol::transition::GetStanding;
+use tidewater_protocol::{
+    ClusterMap, NodeKind, PrimaryEpoch, RegionId, RegionState, ShardId, Time,
+};
+use tokio::time::Instant;
 
 use super::kept::{KeptBlocks, Leaving};
-use super::{Cluster, is_overtaken, region_named, wait};
+use super::rejoin::list_own_writes;
+use super::{CALL_TIMEOUT, Cluster, is_overtaken, region_named, wait};
 use crate::exit::Exit;
 use crate::output::{self, count};
 
 /// Take a region, dead or alive, out of the cluster for good, with all of its nodes
 ///
 /// It is refused, and the files are listed, if any file is whole in no other region. That takes
-/// reading every block of the others, like `check --contents`.
+/// reading every block of the others, like `check --contents`. It is also refused for a region that has
+/// diverged, and for a lost one that is in reach and has writes of its own.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin retire-region north")]
 pub struct RetireRegion {
     /// The region. It cannot be the primary
     name: String,
-    /// Go on even so, and give up the files that are listed
+    /// Go on even so, and give up what only that region has
     #[arg(long)]
     lose_files: bool,
     /// Instead, let a region whose retirement was interrupted take writes again
@@ -68,9 +75,10 @@ impl RetireRegion {
         }
         cluster.update_files(&cluster.client.map())?;
         // A save that was under way when writes were stopped may have got past the first look.
-        let others = cluster.other_regions(region).await?;
-        if others.len() == 1 && state.takes_part() && cluster.client.map().region_ids().count() > 1
-        {
+        // A region that has begun to retire since still has its files, and its own command answers for them.
+        let others = cluster.other_regions(region, RegionState::takes_part).await?;
+        let is_unheard = others.len() == 1 && cluster.client.map().region_ids().count() > 1;
+        if is_unheard && state.takes_part() {
             eprintln!(
                 "no other region has heard of this. If none does within 30 seconds, writes wait for one, or for `tidewater admin go-alone`"
             );
@@ -84,13 +92,26 @@ impl RetireRegion {
             let find = async |it: &Client| it.with_timeout(OVERDUE_COPY).sync_contents().await;
             join_all(others.iter().map(find)).await;
         }
+        // A promotion can undo a retirement that no other region has heard of. Nothing undoes a revocation.
+        match is_unheard {
+            true => eprintln!(
+                "its credentials are not revoked. Run this again when another region is back"
+            ),
+            false => super::credentials::revoke_departed(cluster).await?,
+        }
         output::lines([format!(
             "{name} is no longer part of the cluster, and can be switched off."
         )])
     }
 
     async fn hand_over_files(&self, cluster: &Cluster<'_>, region: RegionId) -> Result<()> {
-        let others = cluster.other_regions(region).await?;
+        self.unless_given_up(require_no_own_writes(cluster, region).await)?;
+        self.unless_given_up(require_primary_knows_all(cluster, region).await)?;
+        if let Err(error) = name_narrowed_policies(&cluster.client, region).await {
+            eprintln!("cannot tell which policies name the region: {error:#}");
+        }
+        // Two regions that are retired at once must not each rely on the other's copies.
+        let others = cluster.other_regions(region, |it| it == RegionState::Active).await?;
         // One region with each file is enough, and the check says if there is one.
         let copy_out = async || {
             _ = Policies::of(&others[0]).copy_out().await;
@@ -107,9 +128,92 @@ impl RetireRegion {
                 "no other region has all of {}. Bring it back, or give them up with --lose-files",
                 count(lacking, "file")
             ))),
+            // A set may have been restored in the hours that this has taken.
+            _ if !self.lose_files => require_primary_knows_all(cluster, region).await,
             _ => Ok(()),
         }
     }
+
+    /// With `--lose-files`, a refusal is only printed.
+    fn unless_given_up(&self, checked: Result<()>) -> Result<()> {
+        match checked {
+            Err(refusal) if self.lose_files => eprintln!("going on, though {refusal:#}"),
+            checked => checked?,
+        }
+        Ok(())
+    }
+}
+
+/// A lost region may have confirmed writes after the cut, which no `rejoin` can export once it is retired.
+async fn require_no_own_writes(cluster: &Cluster<'_>, region: RegionId) -> Result<()> {
+    let map = cluster.client.map();
+    if map.region_state(region) != RegionState::Lost {
+        return Ok(());
+    }
+    // A node of an earlier epoch answers few other calls.
+    let (name, probe) = (map.region_name(region), GetStanding(Time::MAX));
+    let calls = map.nodes_in(region, NodeKind::Meta).map(|(id, node)| {
+        cluster.client.peers().node(id, &node.address).call_within(CALL_TIMEOUT, &probe)
+    });
+    if join_all(calls).await.iter().all(Result::is_err) {
+        eprintln!("{name} is out of reach, so what it wrote after it was cut off is not listed");
+        return Ok(());
+    }
+    let listed = list_own_writes(cluster, region).await;
+    match listed.context("its own writes cannot be listed")? {
+        0 => Ok(()),
+        listed => bail!(Exit::no(format!(
+            "only {name} has {}, as listed. `tidewater admin rejoin {name} --export DIR` saves that, and --lose-files gives it up",
+            count(listed, "confirmed change")
+        ))),
+    }
+}
+
+/// Files are copied out and checked by the primary's records. After a restore of the primary those can lack a file:
+/// until the pass has written its record again, or for good if only a diverged region lists it.
+async fn require_primary_knows_all(cluster: &Cluster<'_>, region: RegionId) -> Result<()> {
+    let (client, began) = (&cluster.client, Instant::now());
+    let needs_pass = async |shard: ShardId| {
+        let (progress, _) = client.call_leader(shard.into(), &GetBookmark { shard }).await?;
+        Ok::<_, Error>(progress.lost_after.is_some())
+    };
+    wait(async || {
+        let is_due = try_join_all(client.map().shards.all().map(needs_pass)).await?.contains(&true);
+        if is_due && began.elapsed() > cluster.options.timeout {
+            bail!(Exit::retry_later(
+                "the pass that follows a restore or a reboot has yet to end, so files could be missed".into()
+            ));
+        }
+        Ok(is_due.then(|| "waiting for the pass that follows a restore or a reboot".into()))
+    })
+    .await?;
+    let status = client.status().await?;
+    if status.diverged.keys().any(|id| status.map.nodes[id].region == region) {
+        bail!(Exit::no(
+            "it has diverged, and may list files that the primary has lost. Copy those out, as docs/running/operations.md#a-diverged-region says. --lose-files gives them up"
+        ));
+    }
+    Ok(())
+}
+
+/// Prints the directories whose policies name the `leaving` region, and fewer than two that stay.
+async fn name_narrowed_policies(client: &Client, leaving: RegionId) -> Result<()> {
+    let map = client.map();
+    let staying = Vec::from_iter(map.region_ids().filter(|&it| it != leaving));
+    if staying.len() < 2 {
+        return Ok(());
+    }
+    for (names, policy) in Policies::of(client).list().await? {
+        let wanted = policy.wanted();
+        if wanted.contains(leaving) && staying.iter().filter(|&&it| wanted.contains(it)).count() < 2
+        {
+            let path = Vec::from_iter(names.iter().map(ToString::to_string)).join("/");
+            let name = map.region_name(leaving);
+            let note = format!("/{path}: without {name}, its policy may keep files in one region");
+            eprintln!("{}. Name another with `tidewater policy set`", output::tame(&note));
+        }
+    }
+    Ok(())
 }
 
 /// Prints the files that are whole in none of these regions, and returns how many there are.
@@ -186,8 +290,12 @@ impl Cluster<'_> {
         .await
     }
 
-    /// A client of the primary, and of each other region that is not leaving and has caught up with it.
-    async fn other_regions(&self, leaving: RegionId) -> Result<Vec<Client>> {
+    /// A client of the primary, and of each other region whose state `counts` and that has caught up with it.
+    async fn other_regions(
+        &self,
+        leaving: RegionId,
+        counts: fn(RegionState) -> bool,
+    ) -> Result<Vec<Client>> {
         let (map, file) = (self.client.map(), self.options.cluster_file()?);
         let connect = async |map: &ClusterMap, region| {
             let name = Some(map.region_name(region));
@@ -196,10 +304,8 @@ impl Cluster<'_> {
             if region == map.primary { Ok(client) } else { client.sync().await.map(|_| client) }
         };
         let primary = connect(&map, map.primary).await?;
-        // Two regions that are retired at once must not each rely on the other's copies.
-        let stays = |&region: &RegionId| map.region_state(region) == RegionState::Active;
         let others = map.region_ids().filter(|&it| it != map.primary && it != leaving);
-        let others = others.filter(stays);
+        let others = others.filter(|&it| counts(map.region_state(it)));
         let others = join_all(others.map(|region| connect(&map, region))).await;
         Ok([primary].into_iter().chain(others.into_iter().flatten()).collect())
     }

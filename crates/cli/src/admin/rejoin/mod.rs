@@ -24,6 +24,8 @@ use crate::exit::Exit;
 use crate::output::{self, count};
 use crate::times::rfc3339;
 
+const DISKS_ARE_MISSING: &str = "its metadata disks are empty, but its marks show that it had others, which may only be unmounted";
+
 /// Bring back a region that `promote` gave up, as an ordinary one
 ///
 /// It keeps its blocks, so the lost files can be read again. The writes that it alone acknowledged are listed, and then
@@ -50,15 +52,12 @@ impl Rejoin {
         let (mut map, name, options) = (cluster.next_map().await?, &self.name, cluster.options);
         let (region, file) = (region_named(&map, name)?, options.cluster_file()?);
         let connect = |timeout| Client::from_file(&file, Some(name), timeout);
-        let record = operator(cluster).record().await.map_err(Exit::no)?;
-        let endings = record.iter().flat_map(|it| &it.endings);
-        let cut = endings.rev().find(|it| it.lost.contains(&region)).map(|it| it.time);
-        if region == cluster.client.region() && (cut.is_none() || region == map.primary) {
+        let loss = last_loss(cluster, region).await?;
+        if region == cluster.client.region() && (loss.is_none() || region == map.primary) {
             bail!(Exit::usage("run this with the --region of one that survived"));
         }
-        let (record, cut) = record
-            .zip(cut)
-            .ok_or_else(|| Exit::no(format!("{name} has never been declared lost")))?;
+        let (record, cut) =
+            loss.ok_or_else(|| Exit::no(format!("{name} has never been declared lost")))?;
         if map.region_state(region) == RegionState::Lost {
             let shown = self.show_changes(cluster, region, &record, cut).await;
             shown.with_context(|| format!("{name} stays as it is"))?;
@@ -129,8 +128,7 @@ impl Rejoin {
             .transpose()?;
         let (listed, unread, unwritten) = (Cell::new(0), Cell::new(0), Cell::new(0));
         let take = async |change: Change| {
-            listed.update(|it| it + usize::from(change.is_listed()));
-            output::lines(change.is_listed().then(|| change.line()))?;
+            list(&change, &listed)?;
             if let Some(export) = &export
                 && let Err(error) = export.copy(&change).await
             {
@@ -140,33 +138,30 @@ impl Rejoin {
             }
             Ok(())
         };
-        let compare = async |cut| {
-            let (file, timeout) = (cluster.options.cluster_file()?, cluster.options.timeout);
-            let lost = Client::from_file(&file, Some(&self.name), timeout).await?;
-            let [lost, survivors] = [&lost, &cluster.client].map(|it| it.as_user(User::ROOT));
-            Histories::new(&lost, &survivors, cut).await?.compare(&take).await
-        };
         let own = operator(cluster).depose(region, record).await;
         let unseen = match own {
             Ok(OwnHistory::Empty) if export.is_some() => {
                 Some("its metadata disks are empty, and may only be unmounted".into())
             }
             Ok(OwnHistory::Empty) => {
-                eprintln!("the metadata disks of {} are empty, so no writes of its own can be listed", self.name);
+                eprintln!(
+                    "the metadata disks of {} are empty, so no writes of its own can be listed",
+                    self.name
+                );
                 None
             }
-            Ok(OwnHistory::Missing) => Some("its metadata disks are empty, but its marks show that it had others, which may only be unmounted".into()),
-            Ok(OwnHistory::Ended) => match compare(cut).await {
+            Ok(OwnHistory::Missing) => Some(DISKS_ARE_MISSING.into()),
+            Ok(OwnHistory::Ended) => match compare(cluster, region, cut, &take).await {
                 Err(error) if error.is::<Error>() => {
                     Some(format!("its tree cannot be read: {error:#}"))
                 }
                 compared => compared.map(|()| None)?,
             },
             Ok(OwnHistory::Rival(parted)) => {
-                compare(parted).await?;
+                compare(cluster, region, parted, &take).await?;
                 export.as_ref().map_or(Ok(()), Export::sync)?;
                 bail!(Exit::no(format!(
-                    "it has been promoted too, and cannot rejoin. Save what is listed with --export, and then run `tidewater admin retire-region {}`",
+                    "it has been promoted too, and cannot rejoin. Save what is listed with --export, switch it off, and run `tidewater admin retire-region {}`",
                     self.name
                 )));
             }
@@ -196,6 +191,47 @@ impl Rejoin {
         }
         Ok(())
     }
+}
+
+/// Ends the history of a lost `region`, prints the changes that only it has, and returns how many there are.
+pub async fn list_own_writes(cluster: &Cluster<'_>, region: RegionId) -> Result<usize> {
+    let (record, cut) = last_loss(cluster, region).await?.context("its loss is not on record")?;
+    let since = match operator(cluster).depose(region, &record).await.map_err(Exit::no)? {
+        OwnHistory::Empty => return Ok(0),
+        OwnHistory::Missing => bail!(Exit::no(DISKS_ARE_MISSING)),
+        OwnHistory::Ended => cut,
+        OwnHistory::Rival(parted) => parted,
+    };
+    let listed = Cell::new(0);
+    compare(cluster, region, since, &async |change| list(&change, &listed)).await?;
+    Ok(listed.get())
+}
+
+/// The record of this epoch, and the time at which `region` was last given up, if ever.
+async fn last_loss(cluster: &Cluster<'_>, region: RegionId) -> Result<Option<(EpochRecord, Time)>> {
+    let record = operator(cluster).record().await.map_err(Exit::no)?;
+    let endings = record.iter().flat_map(|it| &it.endings);
+    let cut = endings.rev().find(|it| it.lost.contains(&region)).map(|it| it.time);
+    Ok(record.zip(cut))
+}
+
+/// Gives `take` each change that the lost `region` has made `since` that time.
+async fn compare(
+    cluster: &Cluster<'_>,
+    region: RegionId,
+    since: Time,
+    take: &impl AsyncFn(Change) -> Result<()>,
+) -> Result<()> {
+    let (map, file) = (cluster.client.map(), cluster.options.cluster_file()?);
+    let name = Some(map.region_name(region));
+    let lost = Client::from_file(&file, name, cluster.options.timeout).await?;
+    let [lost, survivors] = [&lost, &cluster.client].map(|it| it.as_user(User::ROOT));
+    Histories::new(&lost, &survivors, since).await?.compare(take).await
+}
+
+fn list(change: &Change, listed: &Cell<usize>) -> Result<()> {
+    listed.update(|it| it + usize::from(change.is_listed()));
+    output::lines(change.is_listed().then(|| change.line()))
 }
 
 fn operator(Cluster { client, options }: &Cluster<'_>) -> Operator {
