@@ -109,8 +109,9 @@ impl Copying<'_> {
         let Entry::File(file) = &found.value.entry else {
             bail!(Error::from(FsError::IsDirectory))
         };
-        if matches!(file.contents, Contents::Symlink(_)) {
-            spare_target_of_link(client, from, to).await?;
+        if let Contents::Symlink(target) = &file.contents {
+            let target = to.with_file_name(OsStr::from_bytes(target));
+            spare_target_of_link(client, &target, to).await?;
         }
         let access = self.source.access_of_copy(from, &Stat::of_found(&found)?).await;
         let mode = access.map_err(Error::before_write)?.mode;
