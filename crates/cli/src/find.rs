@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use clap::builder::{OsStringValueParser, TypedValueParser};
 use futures::{StreamExt, stream};
-use glob::Pattern;
 use serde::Serialize;
 use tidewater_client::when::parse_duration;
 use tidewater_client::{Client, Date, Id, Kind, Listed, Stat, Time};
@@ -17,6 +17,7 @@ use crate::accounts;
 use crate::options::Options;
 use crate::output::{self, ExactPath};
 use crate::paths::{Refusals, absolute};
+use crate::pattern::Pattern;
 use crate::times::When;
 use crate::tree_walk::TreeWalk;
 
@@ -33,7 +34,7 @@ const PARALLEL_STATS: usize = 128;
 )]
 pub struct Find {
     /// The last name matches this, with *, ? and [a-z] as in a shell
-    #[arg(long, value_name = "GLOB", value_parser = pattern)]
+    #[arg(long, value_name = "GLOB", value_parser = OsStringValueParser::new().try_map(Pattern::new))]
     name: Option<Pattern>,
     /// It is a file, a directory or a symbolic link
     #[arg(long = "type", value_name = "TYPE")]
@@ -71,13 +72,6 @@ enum Type {
     F,
     D,
     L,
-}
-
-/// In a name `**` means what `*` does. The library would take it for any number of directories.
-fn pattern(text: &str) -> Result<Pattern, glob::PatternError> {
-    let mut letters: Vec<_> = text.chars().collect();
-    letters.dedup_by(|a, b| (*a, *b) == ('*', '*'));
-    Pattern::new(&String::from_iter(letters).replace("[^", "[!"))
 }
 
 fn age(text: &str) -> Result<When, &'static str> {
@@ -128,7 +122,7 @@ impl Find {
         self.kind.is_none_or(is_kind)
             && self.larger.is_none_or(|it| size > it.0)
             && self.smaller.is_none_or(|it| size < it.0)
-            && self.name.as_ref().is_none_or(|it| it.matches(&String::from_utf8_lossy(name)))
+            && self.name.as_ref().is_none_or(|it| it.matches(name))
     }
 
     fn needs_attributes(&self) -> bool {

@@ -34,6 +34,7 @@ mod old_ids;
 mod options;
 mod output;
 mod paths;
+mod pattern;
 mod permissions;
 mod policy;
 mod process;
