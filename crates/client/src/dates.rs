@@ -48,7 +48,9 @@ impl Client {
     pub async fn at_date(&self, date: Date) -> Result<Client> {
         let call = GetCalendar { date: Some(date) };
         let calendar = self.call_replica(GroupId::Registry, &call).await?;
-        let time = calendar.time_of(date, self.now());
+        let time = calendar.time_of(date, self.now()).ok_or_else(|| {
+            Error::Config("the clocks were corrected too often to tell when that was".into())
+        })?;
         // A nearer time is waited for.
         if time.since(self.now_at_latest()) > self.timeout() {
             return Err(Error::Config("that time is in the future".into()));

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tidewater_namespace::registry::Command;
 use tidewater_net::Router;
 use tidewater_protocol::calendar::{Era, GetCalendar};
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::node::{ClockReading, ReadClock};
 use tidewater_protocol::{DateOffset, GroupId, RpcError};
 use tokio::time::{Instant, sleep};
@@ -58,7 +59,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         let (calendar, known_until) =
             node.read(TheRegistry, |it, _, time| Ok((it.calendar().clone(), time)))?;
         // A replica that has missed an outage would lead every later date to too late a time.
-        let has_reached = |date| calendar.time_of(date, known_until) <= known_until;
+        let has_reached = |date| calendar.time_of(date, known_until) <= Some(known_until);
         let is_current = match node.host.clock().wall_offsets() {
             Some(_) => node.correction(calendar.offset(), MAX_DRIFT).is_none(),
             None => date.is_none(),
@@ -122,8 +123,10 @@ impl Node {
                 None => right_until = self.now(),
                 // One look can catch voters whose clocks have yet to hear each other.
                 Some(offset) if was_wrong && self.require_leader(GroupId::Registry).is_ok() => {
-                    let era = Era { from: right_until, noticed: self.now(), offset };
-                    if self.propose(TheRegistry, &Command::BeginEra(era)).await.is_ok() {
+                    let era = Era { from: right_until, noticed: self.now(), offset, merged: None };
+                    let begin = Since::new(self.map().level, era)
+                        .map_or(Command::BeginEra(era), Command::BeginEraInRoom);
+                    if self.propose(TheRegistry, &begin).await.is_ok() {
                         let date = offset.date_of(self.now());
                         tracing::info!(?date, "the calendar follows most voters' wall clocks");
                         self.dates.hear(offset);

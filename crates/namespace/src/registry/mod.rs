@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::RegionState;
 use tidewater_protocol::calendar::{Calendar, Era};
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::node::BadMap;
 use tidewater_protocol::{ClusterMap, Time};
 
@@ -58,6 +59,8 @@ pub enum Command {
         /// The leader's Raft term.
         term: u64,
     },
+    /// Has the calendar [make room](Calendar::make_room) for the dates of the retention period, and then corrects it.
+    BeginEraInRoom(Since<3, Era>),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -118,6 +121,10 @@ impl Registry {
                 Output::Amended(
                     amendments.into_iter().map(|it| catalog.apply(state, now, it)).collect(),
                 )
+            }
+            Command::BeginEraInRoom(era) => {
+                self.calendar.make_room(now - self.map.retention, era.map(drop));
+                self.apply(state, now, Command::BeginEra(*era))
             }
             Command::BeginEra(era) => {
                 self.calendar.begin(era);
