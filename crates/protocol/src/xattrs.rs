@@ -80,6 +80,8 @@ impl Xattrs {
     fn with_present_tags(&self, digests: &str) -> Option<Vec<u8>> {
         let (start, end) = match digests.split_once(TAGS) {
             Some((start, rest)) => (start, rest[rest.find('"')?..].to_owned()),
+            // A tool has reformatted them. With a second `tags` they would not parse.
+            None if digests.contains(r#""tags""#) => return None,
             None => ("{", format!("\",{}", digests.strip_prefix('{')?)),
         };
         let used: usize = self.pairs().map(|(name, value)| name.len() + value.len()).sum();
