@@ -13,6 +13,7 @@ use tidewater_client::{Client, User};
 
 use crate::error::InS3;
 use crate::keys::KeyFile;
+use crate::transfer::Transfers;
 use crate::{Key, Keys, vocabulary};
 
 /// A key's file is read for each request, but its two signatures are checked only this often. So a key outlives
@@ -29,6 +30,7 @@ struct Shared {
     client: Client,
     keys: Keys,
     verified: Cache<String, Arc<Verified>>,
+    transfers: Transfers,
 }
 
 struct Verified {
@@ -38,8 +40,8 @@ struct Verified {
 }
 
 impl Auth {
-    pub fn new(client: Client, keys: Keys) -> Auth {
-        Auth(Arc::new(Shared { client, keys, verified: Cache::new(CACHED_KEYS) }))
+    pub fn new(client: Client, keys: Keys, transfers: Transfers) -> Auth {
+        Auth(Arc::new(Shared { client, keys, verified: Cache::new(CACHED_KEYS), transfers }))
     }
 
     /// Whom a request acts for, whose signature is right.
@@ -89,6 +91,11 @@ impl S3Access for Auth {
         let user = self.user_of(request.credentials(), request.method()).await?;
         let operation = request.s3_op().name();
         vocabulary::check(operation, request.method(), request.uri(), request.headers())?;
+        // `s3s` reads the whole body of these next, and then parses it.
+        if matches!(operation, "CompleteMultipartUpload" | "CreateBucket") {
+            let room = self.0.transfers.of_user(user.uid).admit_document(request.headers()).await?;
+            request.extensions_mut().insert(Arc::new(room));
+        }
         request.extensions_mut().insert(user);
         Ok(())
     }

@@ -40,6 +40,7 @@ impl S3Route for BatchDelete {
         request.extensions.insert(user);
         let session = self.api.session(&request)?;
         let S3Request { input, uri, headers, trailing_headers, .. } = request;
+        let _room = session.transfers.admit_document(&headers).await?;
         let xml = read(input, Verifier::new(&headers, trailing_headers, None)?).await?;
         let wanted = parse(&xml).ok_or_else(|| s3_error!(MalformedXML))?;
         let bucket = percent_decode_str(uri.path().trim_matches('/')).decode_utf8_lossy();

@@ -7,11 +7,12 @@ use std::io;
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future, stream};
-use http_body_util::BodyDataStream;
 use hyper::Request;
-use hyper::body::Incoming;
+use hyper::body::{Body as _, Incoming};
 use s3s::Body;
 use s3s::dto::StreamingBlob;
+
+use crate::transfer::arriving;
 
 /// Clients sign 64 to 128 KiB at a time.
 const MAX_SIGNED_CHUNK_BYTES: u64 = 16 << 20;
@@ -22,7 +23,10 @@ const MAX_LINE_BYTES: usize = 1024;
 pub fn bound(request: Request<Incoming>) -> Request<Body> {
     let mut kinds = request.headers().get_all("x-amz-content-sha256").iter();
     if !kinds.any(|kind| kind.as_bytes().starts_with(b"STREAMING")) {
-        return request.map(Body::from);
+        return request.map(|body| match body.is_end_stream() {
+            true => body.into(),
+            false => StreamingBlob::wrap(arriving(body)).into(),
+        });
     }
     let mut splitter = Splitter::default();
     let split = move |bytes| {
@@ -30,10 +34,7 @@ pub fn bound(request: Request<Incoming>) -> Request<Body> {
             splitter.feed(bytes).map(|out| stream::iter(out.into_iter().map(io::Result::Ok))),
         )
     };
-    request.map(|body| {
-        let bytes = BodyDataStream::new(body).map_err(io::Error::other);
-        StreamingBlob::wrap(bytes.and_then(split).try_flatten()).into()
-    })
+    request.map(|body| StreamingBlob::wrap(arriving(body).and_then(split).try_flatten()).into())
 }
 
 /// Takes an `aws-chunked` body in pieces, and gives one with the same bytes in short chunks.

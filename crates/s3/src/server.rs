@@ -13,6 +13,7 @@ use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt::set_tcp_user_timeout;
+use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::validation::NameValidation;
 use s3s::{Body, s3_error};
@@ -27,7 +28,7 @@ use crate::caller::Caller;
 use crate::panics::contained;
 use crate::screen::screen;
 use crate::tls::Tls;
-use crate::transfer::{TIMEOUT, Transfers};
+use crate::transfer::{MAX_DOCUMENT_BYTES, TIMEOUT, Transfers};
 use crate::uploads::Uploads;
 use crate::{Keys, address, chunks, home};
 
@@ -75,19 +76,18 @@ impl Gateway {
     ) -> tidewater_client::Result<Gateway> {
         let root = home::without_links(&client.as_user(User::ROOT));
         home::prepare(&root).await?;
-        let auth = Auth::new(root.clone(), Keys::new(&root, cluster));
+        let transfers = Transfers::new();
+        let auth = Auth::new(root.clone(), Keys::new(&root, cluster), transfers.clone());
         let uploads = Uploads::new(root.clone());
-        let api = Api {
-            root,
-            umask: settings.umask,
-            transfers: Transfers::new(),
-            source_pauses: Default::default(),
-        };
+        let api = Api { root, umask: settings.umask, transfers, source_pauses: Default::default() };
         let mut service = S3ServiceBuilder::new(api.clone());
         service.set_route(BatchDelete { api, auth: auth.clone() });
         service.set_auth(auth.clone());
         service.set_access(auth);
         service.set_validation(BucketNames);
+        let mut config = S3Config::default();
+        config.xml_max_body_size = MAX_DOCUMENT_BYTES;
+        service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
         Ok(Gateway { service: service.build(), uploads, settings })
     }
 

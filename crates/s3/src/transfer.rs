@@ -8,7 +8,10 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use hyper::StatusCode;
+use http_body_util::BodyDataStream;
+use hyper::body::Incoming;
+use hyper::header::CONTENT_LENGTH;
+use hyper::{HeaderMap, StatusCode};
 use s3s::dto::StreamingBlob;
 use s3s::{S3Result, s3_error};
 use tidewater_client::{Client, Writer};
@@ -54,6 +57,21 @@ const ALL_TRANSFERS_BYTES: u64 = 4 << 30;
 const SHORT_BYTES: u64 = 256 << 10;
 const ALL_SHORT_BYTES: u64 = 512 << 20;
 
+/// The longest XML document that `s3s` reads. The 10,000 parts of a completion take 3 MB with their checksums.
+pub const MAX_DOCUMENT_BYTES: usize = 4 << 20;
+
+/// A document of empty elements was measured to take 60 times its length once it is parsed.
+const PARSED_GROWTH: u64 = 64;
+
+/// Documents have memory of their own, since a completion keeps its room while it waits for that of a transfer.
+const ALL_DOCUMENTS_BYTES: u64 = 4 * PARSED_GROWTH * MAX_DOCUMENT_BYTES as u64;
+
+/// How long a document waits for room. Its caller's silence is not timed until then. A guess, far above a usual completion.
+const DOCUMENT_WAIT: Duration = Duration::from_secs(15);
+
+/// The error of a body whose sender has fallen silent.
+const STALLED: &str = "the caller has sent nothing for a minute";
+
 pub type Source = BoxStream<'static, S3Result<Bytes>>;
 
 /// The memory that a gateway's transfers share, as one user draws on it.
@@ -61,6 +79,7 @@ pub type Source = BoxStream<'static, S3Result<Bytes>>;
 pub struct Transfers {
     long: Arc<Pool>,
     short: Arc<Pool>,
+    documents: Arc<Pool>,
     uid: u32,
 }
 
@@ -69,6 +88,7 @@ impl Transfers {
         Transfers {
             long: Pool::new(ALL_TRANSFERS_BYTES),
             short: Pool::new(ALL_SHORT_BYTES),
+            documents: Pool::new(ALL_DOCUMENTS_BYTES),
             uid: 0,
         }
     }
@@ -82,6 +102,14 @@ impl Transfers {
         timeout(TIMEOUT, pool.take(self.uid, len.min(TRANSFER_BYTES)))
             .await
             .map_err(|_| s3_error!(SlowDown))
+    }
+
+    /// Room to read and parse the body of a request with these `headers`.
+    pub async fn admit_document(&self, headers: &HeaderMap) -> S3Result<Room> {
+        let len = headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+        let len = len.unwrap_or(u64::MAX).min(MAX_DOCUMENT_BYTES as u64);
+        let room = self.documents.take(self.uid, len * PARSED_GROWTH);
+        timeout(DOCUMENT_WAIT, room).await.map_err(|_| s3_error!(SlowDown))
     }
 
     /// Hashes all of `source`, and gives it to the `writer` if there is one. It must have `len` bytes if that is known. Returns how many it had.
@@ -166,14 +194,23 @@ async fn next_piece(source: &mut Source, rest: &mut Bytes, capacity: usize) -> S
     Ok(piece.freeze())
 }
 
-/// The body of a request.
+/// The bytes of a request as they arrive, until its caller has sent nothing for [`TIMEOUT`].
+pub fn arriving(body: Incoming) -> impl Stream<Item = io::Result<Bytes>> + Send + Sync + 'static {
+    stream::try_unfold(BodyDataStream::new(body), async |mut body| {
+        let next =
+            timeout(TIMEOUT, body.try_next()).await.map_err(|_| io::Error::other(STALLED))?;
+        Ok(next.map_err(io::Error::other)?.map(|bytes| (bytes, body)))
+    })
+    .fuse()
+}
+
+/// The body of a request, as `s3s` has checked and decoded it.
 pub fn request_body(body: Option<StreamingBlob>) -> Source {
     let next = |body: Option<StreamingBlob>| async {
         let Some(mut body) = body else { return Ok(None) };
-        let next =
-            timeout(TIMEOUT, body.try_next()).await.map_err(|_| s3_error!(RequestTimeout))?;
         // `s3s` does not export the types of these errors.
-        let next = next.map_err(|error| match error.to_string() {
+        let next = body.try_next().await.map_err(|error| match error.to_string() {
+            why if why.contains(STALLED) => s3_error!(RequestTimeout),
             why if why.contains("Sha256Mismatch") => {
                 custom("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, why)
             }
