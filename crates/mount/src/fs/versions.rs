@@ -167,6 +167,12 @@ impl FileSystem {
     /// Looks whether the file has grown, if that has not been done for a while or this mount has changed it.
     /// Unless a caller `has_asked`, a look that finds no append leaves no trace but the trail.
     pub(super) async fn follow(&self, ino: Ino, has_asked: bool) -> Result<()> {
+        while self.follow_to_next_link(ino, has_asked).await? {}
+        Ok(())
+    }
+
+    /// Returns whether the file has gone on by `link` and `unlink`, and so may have grown under its next name.
+    async fn follow_to_next_link(&self, ino: Ino, has_asked: bool) -> Result<bool> {
         let inode = self.inode(ino)?;
         if inode.draft.as_ref().is_some_and(|it| it.is_rewritten_for(ino))
             && inode.found_at.elapsed() >= TRUST_LENGTH_FOR
@@ -174,16 +180,17 @@ impl FileSystem {
         {
             (view.idle_looks, view.found_at) = (view.idle_looks.saturating_add(1), Instant::now());
         }
-        let (Some(own), Some(place)) = (&inode.file, &inode.place) else { return Ok(()) };
-        let first = || Trail { place: place.clone(), since: inode.stat.as_of, has_ended: false };
+        let (Some(own), Some(place)) = (&inode.file, &inode.place) else { return Ok(false) };
+        let first = || Trail::new(place.clone(), inode.stat.as_of);
         let mut trail = inode.trail.as_deref().cloned().unwrap_or_else(first);
-        let is_due = inode.found_at.elapsed() >= TRUST_LENGTH_FOR
+        let is_due = std::mem::take(&mut trail.has_hopped)
+            || inode.found_at.elapsed() >= TRUST_LENGTH_FOR
             || [place, &trail.place]
                 .iter()
                 .any(|it| self.draft_table.changes.may_include(it, inode.stamp));
         let is_file = inode.stat.kind == Kind::File && inode.draft.is_none();
         if !is_file || !is_due || (trail.has_ended && !inode.has_name) {
-            return Ok(());
+            return Ok(false);
         }
         let stamp = self.draft_table.changes.stamp();
         let take_in = async |found: Option<Timed<Found>>| {
@@ -207,7 +214,7 @@ impl FileSystem {
             take_in(Some(last)).await?;
             if was_linked && trail.has_ended && Box::pin(self.follow_link(ino, own, &trail)).await?
             {
-                return Ok(());
+                return Ok(true);
             }
         }
         // A lock's grant may have moved the inode to another version meanwhile.
@@ -216,7 +223,7 @@ impl FileSystem {
         {
             now.trail = Some(trail.into());
         }
-        take_in(found).await
+        take_in(found).await.map(|()| false)
     }
 
     /// A version has left its name, and may have grown before or since. This finds it as it is, or as it last was.
@@ -257,7 +264,7 @@ impl FileSystem {
                     })
                     .await?
             {
-                let trail = Trail { place, since: successor.time, has_ended: false };
+                let trail = Trail { has_hopped: true, ..Trail::new(place, successor.time) };
                 self.draft_table.inodes.lock().get(ino)?.trail = Some(trail.into());
                 return Ok(true);
             }
