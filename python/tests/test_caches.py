@@ -76,6 +76,33 @@ def test_open_local_gives_the_copy_of_a_compressed_file(fs, home, tmp_path, name
     assert Path(local).read_bytes() == fs.cat(path)
 
 
+def append_alone(cached, path):
+    with cached.open(path, "a") as file:
+        file.write("third")
+
+
+def append_in_a_transaction(cached, path):
+    with cached.transaction:
+        append_alone(cached, path)
+
+
+def append_among_several(cached, path):
+    with fsspec.core.OpenFiles([fsspec.core.OpenFile(cached, path, "ab")], mode="ab", fs=cached) as (file,):
+        file.write(b"third")
+
+
+@pytest.mark.parametrize("name", ["simplecache", "filecache"])
+@pytest.mark.parametrize("append", [append_alone, append_in_a_transaction, append_among_several])
+def test_an_append_to_the_copy_of_a_cache_is_refused(fs, path, tmp_path, name, append):
+    cached = fsspec.filesystem(name, fs=fs, cache_storage=str(tmp_path))
+    first = cached.cat(path)
+    with fs.open(path, "ab") as file:
+        file.write(b"second")
+    with pytest.raises(OSError, match="append without"):
+        append(cached, path)
+    assert fs.cat(path) == first + b"second"
+
+
 BLOCK = FileReader.DEFAULT_BLOCK_SIZE
 OLD, NEW = (b"".join(bytes([first + n]) * BLOCK for n in range(4)) for first in (1, 11))
 

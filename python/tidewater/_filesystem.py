@@ -26,7 +26,13 @@ from ._past import FixingInstant, When, instant, taking_at
 from ._reading import FileReader
 from ._swallowing import insisting
 from ._transaction import OwnTransaction, Started, on_behalf_of_caller
-from ._unwinding import cause_of_cached_close, is_called_by_cache, is_called_with_plain_names, object_to_silence
+from ._unwinding import (
+    cause_of_cached_close,
+    is_append_of_cache,
+    is_called_by_cache,
+    is_called_with_plain_names,
+    object_to_silence,
+)
 from ._watching import Change, Changes
 from ._writing import FileWriter
 
@@ -519,6 +525,9 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     ) -> None:
         if is_called_by_cache() and (cause := cause_of_cached_close()):
             raise object_to_silence(cause, os.fspath(rpath))
+        if is_called_by_cache() and is_append_of_cache(os.fspath(lpath)):
+            # The copy may be old, and nothing tells where its new bytes begin.
+            raise os_error(errno.EOPNOTSUPP, os.fspath(rpath), "not saved: append without fsspec's cache")
         if targets is not None:
             targets[os.path.abspath(lpath)] = self._strip_protocol(rpath)
         if os.path.isdir(lpath):

@@ -15,6 +15,9 @@ from traceback import walk_tb
 from types import FrameType
 from typing import Any
 
+from fsspec.implementations.cached import LocalTempFile
+from fsspec.transaction import Transaction
+
 from ._errors import os_error
 
 # What lies between calling `__aexit__` and running it.
@@ -106,6 +109,19 @@ def is_called_by_cache() -> bool:
             return True
         if module.partition(".")[0] not in ("tidewater", "fsspec"):
             break
+    return False
+
+
+def is_append_of_cache(copy: str) -> bool:
+    """Whether a cache is uploading its local `copy` of a file because it has appended to that."""
+    for frame in callers():
+        if frame.f_globals.get("__name__", "").partition(".")[0] not in ("tidewater", "fsspec"):
+            break
+        # The upload is that of one file, of a transaction, or of `fsspec.open_files`.
+        owner = frame.f_locals.get("self")
+        files = owner.files if isinstance(owner, Transaction) else frame.f_locals.get("open_files", [owner])
+        if any(isinstance(it, LocalTempFile) and it.fn == copy and "a" in it.mode for it in files):
+            return True
     return False
 
 
