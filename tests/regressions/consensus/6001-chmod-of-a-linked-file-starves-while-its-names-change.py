@@ -13,7 +13,7 @@ import threading
 import time
 from datetime import timedelta
 
-from rig import Cluster, given, promise, within
+from rig import Cluster, promise, within
 from tidewater._native import Client
 
 CALLERS = 64
@@ -39,7 +39,8 @@ with Cluster("--regions", 1, "--storage-nodes", 4) as c:
     jobs = [threading.Thread(target=rename_own_link, args=(it,), daemon=True) for it in range(CALLERS)]
     for job in jobs:
         job.start()
-    given(within(120, lambda: min(renames) > 1), "the renames did not begin")
+    # On a busy machine some callers may be starved. The `chmod` is owed its answer beside the others all the same.
+    within(120, lambda: min(renames) > 1)
     before, began = sum(renames), time.monotonic()
     done = c.attempt("chmod", "600", "/file")
     took, meanwhile = time.monotonic() - began, sum(renames) - before
