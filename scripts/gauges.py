@@ -55,6 +55,7 @@ class Gauges:
         self.cores = cores
         self.samples: list[dict[str, float]] = []
         self.cpu_s: dict[tuple[str, str], float] = {}
+        self.queued_ms: dict[tuple[str, str], float] = {}
         self.late_ms = {core: multiprocessing.RawArray("d", seconds) for core in itertools.chain(*cores.values())}
         for core, late_ms in self.late_ms.items():
             multiprocessing.get_context("fork").Process(target=probe, args=(core, begins, late_ms), daemon=True).start()
@@ -66,14 +67,18 @@ class Gauges:
                 with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                     name = (thread / "comm").read_text() if kind == "meta" else ""
                     group = next((group for start, group in THREADS.items() if name.startswith(start)), kind)
-                    self.cpu_s[group, thread.name] = int((thread / "schedstat").read_text().split()[0]) / 1e9
+                    ran_ns, queued_ns, _ = map(int, (thread / "schedstat").read_text().split())
+                    self.cpu_s[group, thread.name] = ran_ns / 1e9
+                    self.queued_ms[group, thread.name] = queued_ns / 1e6
         sample: dict[str, float] = collections.defaultdict(float)
         for (group, _), used_s in self.cpu_s.items():
             sample[group] += used_s
+        sample["ports queued ms"] = sum(ms for (group, _), ms in self.queued_ms.items() if group == "ports")
         rows = {row[0]: row for row in map(str.split, Path("/proc/stat").read_text().splitlines())}
         for side, cores in self.cores.items():
             for row in (rows[f"cpu{core}"] for core in cores):
                 sample[f"{side} idle"] += int(row[4]) / os.sysconf("SC_CLK_TCK")
+                sample[f"{side} interrupts"] += (int(row[6]) + int(row[7])) / os.sysconf("SC_CLK_TCK")
                 sample[f"{side} steal ms"] += 1000 * int(row[8]) / os.sysconf("SC_CLK_TCK")
         counts = kernel_counts()
         sample["new MB"] = -counts["nr_free_pages"] * os.sysconf("SC_PAGE_SIZE") / 1e6
@@ -89,5 +94,6 @@ class Gauges:
             each_second = zip(*(self.late_ms[core] for core in cores), strict=True)
             show_line(f"{side} probe ms", list(map(max, each_second)))
         steps = {group: 0.25 for group, _ in self.cpu_s} | {f"{side} idle": 0.5 for side in self.cores} | {"load": 0.5}
+        steps |= {f"{side} interrupts": 0.25 for side in self.cores} | {"ports queued ms": 250}
         for name in filter("relay".__ne__, list(self.samples[-1])):
             show_line(name, [now[name] - last[name] for last, now in itertools.pairwise(self.samples)], steps.get(name))
