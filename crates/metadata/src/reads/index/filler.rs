@@ -4,8 +4,8 @@
 //! requested, so the busiest get in first. Eviction is CLOCK, whose hand moves a shard at a time.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,6 +33,11 @@ const REST_WITH_ROOM: Duration = Duration::from_micros(2);
 const REST_WHEN_FULL: Duration = Duration::from_micros(50);
 const FULL_FOR: Duration = Duration::from_secs(10);
 
+/// At which of its misses in a row a directory is requested. In a tree that is larger than the index, most that miss twice are
+/// not read again before they are evicted, and each costs a scan of the disk. See journal/pruning-from-memory.md.
+const MISSES_WITH_ROOM: u32 = 2;
+const MISSES_WHEN_FULL: u32 = 16;
+
 /// The task sleeps once it owes this much rest, or has no requests left. So the port seldom has to wake it.
 const MIN_REST: Duration = Duration::from_millis(2);
 
@@ -42,6 +47,8 @@ const REFILL_GAP: Duration = Duration::from_millis(1);
 pub struct IndexFiller {
     budget_bytes: usize,
     total_bytes: Arc<AtomicUsize>,
+    /// Whether it has lately had to evict.
+    is_full: AtomicBool,
     requests: Mutex<Vec<DirId>>,
     has_requests: Notify,
 }
@@ -49,13 +56,17 @@ pub struct IndexFiller {
 impl IndexFiller {
     /// The index of all shards together grows to about `bytes`.
     pub fn new(bytes: u64) -> IndexFiller {
-        let (total_bytes, requests, has_requests) = Default::default();
+        let (total_bytes, is_full, requests, has_requests) = Default::default();
         let budget_bytes = (bytes as usize).max(MIN_BYTES);
-        IndexFiller { budget_bytes, total_bytes, requests, has_requests }
+        IndexFiller { budget_bytes, total_bytes, is_full, requests, has_requests }
     }
 
     pub fn budget_bytes(&self) -> usize {
         self.budget_bytes
+    }
+
+    pub(super) fn misses_needed(&self) -> u32 {
+        if self.is_full.load(Relaxed) { MISSES_WHEN_FULL } else { MISSES_WITH_ROOM }
     }
 
     pub(super) fn request(&self, dir: DirId) {
@@ -87,7 +98,9 @@ impl IndexFiller {
                     filler.evict(&node, &mut hand).await;
                     full_until = Some(now + FULL_FOR);
                 }
-                rest += work * if Some(now) < full_until { REST_WHEN_FULL } else { REST_WITH_ROOM };
+                let is_full = Some(now) < full_until;
+                filler.is_full.store(is_full, Relaxed);
+                rest += work * if is_full { REST_WHEN_FULL } else { REST_WITH_ROOM };
                 if rest >= MIN_REST {
                     sleep(std::mem::take(&mut rest)).await;
                 }

@@ -68,14 +68,14 @@ impl Default for ShardIndex {
 }
 
 impl ShardIndex {
-    /// Counts a miss, and says whether to ask for the directory. Threads that race only lose counts.
-    fn handle_miss(&self, dir: DirId) -> bool {
+    /// Counts a miss, and says whether it is the one that is `needed` to ask for the directory. Threads that race only lose counts.
+    fn handle_miss(&self, dir: DirId, needed: u32) -> bool {
         let (counter, fingerprint) = self.counter_of(dir);
         let old = counter.load(Relaxed);
         let is_known = old - old % MISSES_PER_REQUEST == fingerprint;
         let misses = if is_known { old.wrapping_add(1) % MISSES_PER_REQUEST } else { 1 };
         counter.store(fingerprint + misses, Relaxed);
-        misses == 2
+        misses == needed
     }
 
     fn counter_of(&self, dir: DirId) -> (&AtomicU32, u32) {
@@ -114,7 +114,7 @@ impl<Q: Indexed> Read<Q> {
             let shard = ShardId::machine(machine);
             let cleared = reading.cleared(query, shard, now)?;
             let Some(directory) = machine.index.directories.try_read()?.get(&dir).cloned() else {
-                if machine.index.handle_miss(dir) {
+                if machine.index.handle_miss(dir, node.index_filler.misses_needed()) {
                     node.index_filler.request(dir);
                 }
                 return None;
@@ -135,7 +135,7 @@ impl<Q: Indexed> Read<Q> {
 #[test]
 fn a_directory_is_asked_for_at_its_second_miss_and_seldom_after_that() {
     let index = ShardIndex::default();
-    assert!(!(1..100_000).any(|id| index.handle_miss(DirId(id))));
-    let asked = Vec::from_iter((1..=140).filter(|_| index.handle_miss(DirId(1 << 40))));
+    assert!(!(1..100_000).any(|id| index.handle_miss(DirId(id), 2)));
+    let asked = Vec::from_iter((1..=140).filter(|_| index.handle_miss(DirId(1 << 40), 2)));
     assert_eq!(asked, [2, 66, 130]);
 }
