@@ -46,7 +46,7 @@ A task fills the index, not the port: a directory of 4,096 entries takes over a 
 | A busy directory that keeps changing | It is not filled again for 1 ms for each of its entries |
 | Waking the task for each miss | It sleeps 2 ms after each batch of requests |
 
-These constants are calculated, not tuned. **A tree larger than the index has not been measured.**
+These constants are calculated, not tuned. A tree larger than the index was [measured later](pruning-from-memory.md), and a full index now waits for 16 misses.
 
 ## What stands in the way now
 
