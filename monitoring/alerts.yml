@@ -179,7 +179,7 @@ groups:
       - alert: TidewaterWaitsBeyondBound
         expr: |
           1 - (
-               method:tidewater_waits:rate5m{method=~"Lookup|LookupByPath|StatDir", le="0.01"}
+               method:tidewater_waits:rate5m{method=~"(Noted)?Lookup(ByPath)?|StatDir", le="0.01"}
             or method:tidewater_waits:rate5m{method=~"List|ListByPath", le="0.02"}
             or method:tidewater_waits:rate5m{method="WriteBlock", le="0.1"}
             or method:tidewater_waits:rate5m{method="Mutate", le="0.05"} and on (cluster, region) tidewater_primary == 1

@@ -22,6 +22,7 @@ use tidewater_protocol::node::{
 };
 use tidewater_protocol::policy::{FindCopies, GetPolicies, ListPolicies, WidenDirectory};
 use tidewater_protocol::quota::{GetRoom, ListOwners, ListQuotas, PurgeHistory};
+use tidewater_protocol::noted::{Note, Noted};
 use tidewater_protocol::read::{
     AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup,
     NameOpenFiles, Pin, Resolve, StatDir,
@@ -85,6 +86,9 @@ impl Attacker<'_> {
             Method::LookupByPath => self.call::<ByPath<Lookup>>(Meta).await,
             Method::ListByPath => self.call::<ByPath<List>>(Meta).await,
             Method::Lookup => self.call::<Lookup>(Meta).await,
+            Method::NotedLookupByPath => self.call::<Noted<ByPath<Lookup>>>(Meta).await,
+            Method::NotedLookup => self.call::<Noted<Lookup>>(Meta).await,
+            Method::Note => self.call::<Note>(Meta).await,
             Method::StatDir => self.call::<StatDir>(Meta).await,
             Method::List => self.call::<List>(Meta).await,
             Method::ListRemoved => self.call::<ListRemoved>(Meta).await,

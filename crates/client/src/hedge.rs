@@ -86,7 +86,7 @@ pub(crate) struct Leg<'a> {
     pub began: Instant,
 }
 
-fn is_crowded(peer: &Peer) -> bool {
+pub(crate) fn is_crowded(peer: &Peer) -> bool {
     peer.busy_until().is_some_and(|until| Instant::now() < until + CROWDED_FOR)
 }
 

@@ -5,7 +5,7 @@
 //! Nothing is logged for that. A node forgets the list when the connection is closed, as it is when this process ends.
 //! A node that has restarted keeps it until this client, or another node, shows it a later serial.
 //!
-//! A client has two [`List`]s, which a node takes for those of two clients.
+//! A client has two [`List`]s, which a node takes for those of two clients. Most opens need neither: see [`crate::slots`].
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
 use crate::detector::FIRST_LOOK;
+use crate::hedge::is_crowded;
 use crate::pins::{LOOK_PERIOD, MAP_PERIOD};
 
 /// A long list is sent less often, by this much for each file. A guess, which makes it 160 kB a second at most.
@@ -36,7 +37,7 @@ const HEDGE_AFTER: Duration = Duration::from_millis(30);
 pub(crate) const OPEN_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A node that has started takes its list to be whole a few of these pauses later.
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// How many nodes of other sets are tried, if too few of the chosen set answer. A guess.
 const STAND_INS: usize = 2;
@@ -182,6 +183,8 @@ impl<'a> Holders<'a> {
     /// Sends `list` until a majority has it, or no node is left to try. An empty list ends the last one.
     async fn name(&mut self, list: NameOpenFiles) {
         let (client, (candidates, majority)) = (self.client, self.candidates());
+        // Under load the first nodes are only slow, and a further call would make them all slower.
+        let is_crowded = candidates.iter().any(|it| is_crowded(&client.node_at(it)));
         let serial = client.shared.sequence.fetch_add(1, Relaxed) + 1;
         let list = NameOpenFiles { serial, ..list };
         let (mut untried, mut calls, mut takers) =
@@ -194,7 +197,11 @@ impl<'a> Holders<'a> {
                 self.stale.insert(address.clone());
                 calls.push(async move { client.send_list(&address, sent).await.map(|()| address) });
             }
-            let time_limit = if self.which == List::JustOpened { HEDGE_AFTER } else { 2 * TIMEOUT };
+            let time_limit = match self.which {
+                List::JustOpened if is_crowded => OPEN_TIMEOUT / 2,
+                List::JustOpened => HEDGE_AFTER,
+                List::Lasting => 2 * TIMEOUT,
+            };
             match timeout(time_limit, calls.next()).await {
                 Ok(Some(taken)) => takers.extend(taken),
                 Ok(None) => break,

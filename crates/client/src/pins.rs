@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Client;
 use crate::open_files::{List, OPEN_TIMEOUT};
 use crate::retry::deadline_after;
+use crate::slots::{Slots, Tenant};
 
 /// How often a client with open files looks for pins that are due. It asks nobody for that. A guess
 /// that suits a retention of a second or two.
@@ -43,11 +44,19 @@ pub(crate) const MAP_PERIOD: Duration = Duration::from_mins(1);
 /// While this exists, its file is not purged. That holds for no longer than `region_grace` beyond the file's retention.
 pub struct Pin(Arc<Pinned>);
 
+impl Pin {
+    pub(crate) fn is_in_slot(&self) -> bool {
+        self.0.tenant.is_some()
+    }
+}
+
 struct Pinned {
     file: FileId,
     opened: Instant,
     /// Whether it is named to a node however briefly it has been open.
     is_urgent: AtomicBool,
+    /// It stays in its slot for as long as this exists, if its lookup has named it.
+    tenant: Option<Tenant>,
     state: Mutex<State>,
 }
 
@@ -72,6 +81,7 @@ pub(crate) struct Pins {
     time_limit: Mutex<Option<Duration>>,
     /// The files that were opened until then are in a list of lasting files that a node has taken.
     listed_until: Mutex<Option<Instant>>,
+    pub slots: Slots,
 }
 
 #[derive(Default)]
@@ -89,16 +99,30 @@ pub(crate) struct Hold {
 impl Client {
     /// Keeps the contents of `file`, which had a name at the time `seen`, and all that is appended to it.
     pub fn pin(&self, file: FileId, seen: Time) -> Pin {
+        self.pin_in_slot(file, seen, None)
+    }
+
+    /// The same, for a file that its lookup may have named.
+    pub(crate) fn pin_in_slot(&self, file: FileId, seen: Time, tenant: Option<Tenant>) -> Pin {
         let now = Instant::now();
+        let tenant = tenant.and_then(|it| it.settle(file, now));
         let state = State { since: now, age: self.now().since(seen), not_before: Some(now) };
-        let pin =
-            Arc::new(Pinned { file, opened: now, is_urgent: false.into(), state: state.into() });
+        let pin = Arc::new(Pinned {
+            file,
+            opened: now,
+            is_urgent: false.into(),
+            tenant,
+            state: state.into(),
+        });
         self.keep(|kept| kept.files.push(Arc::downgrade(&pin)));
         Pin(pin)
     }
 
     /// Waits a moment for a majority of nodes to hear of `pin`, so that it holds even if this client is stopped at once.
     pub async fn until_named(&self, pin: &Pin) {
+        if pin.is_in_slot() {
+            return;
+        }
         let (pins, (opener, named)) = (&self.shared.pins, oneshot::channel());
         let time_limit = pins.time_limit.lock().unwrap_or(OPEN_TIMEOUT);
         if !pin.0.is_urgent.swap(true, Relaxed) && !time_limit.is_zero() {
@@ -116,6 +140,11 @@ impl Client {
         let hold = Arc::new(Hold { instant, taken: Instant::now() });
         self.keep(|kept| kept.instants.push(Arc::downgrade(&hold)));
         Client { hold: Some(hold), ..self.staying_at(instant) }
+    }
+
+    /// Starts the task that empties slots, unless it runs.
+    pub(crate) fn mind_slots(&self) {
+        self.keep(|_| {});
     }
 
     fn keep(&self, add: impl FnOnce(&mut Kept)) {
@@ -148,6 +177,7 @@ impl Client {
                 refreshed = Instant::now();
                 self.refresh_aside();
             }
+            self.empty_slots();
             let period = self.map().retention / PINS_IN_RETENTION;
             let goes_on = is_any_named.iter().any(|it| it.load(Relaxed));
             let Some(due) = self.shared.pins.take_due(period, goes_on) else {
@@ -207,6 +237,11 @@ impl Pins {
         *self.listed_until.lock() = at.checked_sub(LOOK_PERIOD);
     }
 
+    /// Whether a file that was `opened` then is in that list.
+    pub fn is_listed(&self, opened: Instant) -> bool {
+        Some(opened) <= *self.listed_until.lock()
+    }
+
     /// The urgent files that were opened too late for that: `at_most` so many, and the newest first.
     pub fn just_opened(&self, at_most: usize) -> Vec<FileId> {
         let (listed_until, all) = (*self.listed_until.lock(), self.kept.lock());
@@ -241,7 +276,7 @@ impl Pins {
             }
             true
         });
-        let is_over = files.is_empty() && instants.is_empty() && !goes_on;
+        let is_over = files.is_empty() && instants.is_empty() && !goes_on && self.slots.are_empty();
         all.take_if(|_| is_over).is_none().then_some(due)
     }
 }

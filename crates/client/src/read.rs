@@ -10,6 +10,7 @@ use tidewater_protocol::{
 
 use crate::path::{Ending, Path};
 use crate::retry::Purpose;
+use crate::slots::Tenant;
 use crate::walk::{Target, Walk};
 use crate::{AsPath, Client, Error, Result, out_of_line};
 
@@ -182,19 +183,33 @@ impl Client {
     }
 
     pub(crate) async fn find(&self, path: &Path, last_link: LastLink) -> Result<Timed<Found>> {
+        self.find_naming(path, last_link, None).await.map(|(found, _)| found)
+    }
+
+    /// The same, and a file that has `min_size` bytes is put in a [slot](crate::slots) on the way, if it can be.
+    pub(crate) async fn find_naming(
+        &self,
+        path: &Path,
+        last_link: LastLink,
+        min_size: Option<u64>,
+    ) -> Result<(Timed<Found>, Option<Tenant>)> {
         let walk = &mut Walk::new(self, path, Purpose::Read);
-        if let Some(found) = walk.find_file_at_once(|found| found).await {
-            return found;
-        }
-        out_of_line(|| async {
-            loop {
-                let found = walk.find(last_link).await;
-                if walk.stands(&found).await? {
-                    return found;
-                }
+        walk.names_from = min_size;
+        let found = match walk.find_file_at_once(|found| found).await {
+            Some(found) => found,
+            None => {
+                out_of_line(|| async {
+                    loop {
+                        let found = walk.find(last_link).await;
+                        if walk.stands(&found).await? {
+                            return found;
+                        }
+                    }
+                })
+                .await
             }
-        })
-        .await
+        };
+        Ok((found?, walk.tenant.get_mut().take()))
     }
 }
 
@@ -231,7 +246,7 @@ impl Walk<'_> {
             Ok(Found { entry: Entry::Directory(_), .. }) => false,
             Err(no) => *no == FsError::NotFound,
         };
-        match self.send(shard, &call).await {
+        match self.send_lookup(shard, &call).await {
             Ok(Walked { dirs, answer: Some(answer) })
                 if is_final(&answer) && !self.may_have_read_too_soon() =>
             {
@@ -259,7 +274,7 @@ impl Walk<'_> {
             Some(reply) => (*reply)?,
             None => {
                 let Some((shard, call)) = self.lookup_call()? else { return Ok(None) };
-                self.send(shard, &call).await?
+                self.send_lookup(shard, &call).await?
             }
         };
         let last = self.path.last();

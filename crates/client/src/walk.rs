@@ -28,6 +28,7 @@ use crate::options::{NO_OPTIONS, WriteOptions};
 use crate::path::{Ending, Path};
 use crate::retry::{Purpose, deadline_after};
 use crate::rewind::Era;
+use crate::slots::Tenant;
 use crate::{Client, Error, Result, out_of_line};
 
 /// The most symbolic links on one path, as in Linux.
@@ -46,7 +47,7 @@ pub(crate) struct Walk<'a> {
     pub deadline: Instant,
     /// Those of its write, if it makes one.
     pub options: &'a WriteOptions,
-    purpose: Purpose,
+    pub purpose: Purpose,
     given: &'a Path,
     /// The given path, with the links and `..` that have been passed taken out.
     pub path: Cow<'a, Path>,
@@ -80,6 +81,9 @@ pub(crate) struct Walk<'a> {
     entered: Mutex<Option<DirId>>,
     /// One that was found not to exist, in an earlier try.
     missing: Option<DirId>,
+    /// Its lookups put a file of at least this size in a [slot](crate::slots), and the last of them has put this one.
+    pub names_from: Option<u64>,
+    pub tenant: Mutex<Option<Tenant>>,
 }
 
 /// What a path means.
@@ -115,6 +119,8 @@ impl<'a> Walk<'a> {
             era: client.era(),
             entered: Mutex::default(),
             missing: None,
+            names_from: None,
+            tenant: Mutex::default(),
         }
     }
 
@@ -291,7 +297,8 @@ impl<'a> Walk<'a> {
             name: place.name,
             is_of_walk: self.client.is_in_walk(),
         };
-        let found = self.ask(&call.scope, &call).await?;
+        let answer = self.send_lookup(self.shard_for(&call.scope)?, &call).await?;
+        let found = self.take_in_for(&call.scope, answer)?;
         self.redate(&call.scope.dir, end, found.time);
         Ok((Place { dir: call.scope.dir, name: call.name }, found))
     }
@@ -319,12 +326,19 @@ impl<'a> Walk<'a> {
     where
         C: Call<Reply = Answer<T>>,
     {
+        self.take_in_for(scope, self.send(self.shard_for(scope)?, call).await?)
+    }
+
+    fn shard_for(&self, scope: &Scope) -> Result<GroupId> {
         // No shard has such a directory. What is asked of it here is its history, or is in order to empty it.
         if self.snapshots().has_dir(scope.dir.id) {
             return Err(Error::FsError(FsError::ReadOnly, self.client.seen()));
         }
-        let shard = self.client.shared.routing.shards.of(scope.dir.id);
-        let answer = self.take_in(self.send(shard.into(), call).await?);
+        Ok(self.client.shared.routing.shards.of(scope.dir.id).into())
+    }
+
+    fn take_in_for<T>(&self, scope: &Scope, answer: Answer<T>) -> Result<Timed<T>> {
+        let answer = self.take_in(answer);
         let is_void = !scope.dir.via.is_empty() && self.era != self.client.era();
         if is_void { Err(FsError::StalePath.into()) } else { answer }
     }

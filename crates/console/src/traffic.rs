@@ -19,7 +19,13 @@ struct Kind {
 const KINDS: [Kind; 5] = [
     Kind {
         name: "Lookups",
-        methods: &[Method::Lookup, Method::LookupByPath, Method::StatDir],
+        methods: &[
+            Method::Lookup,
+            Method::LookupByPath,
+            Method::NotedLookup,
+            Method::NotedLookupByPath,
+            Method::StatDir,
+        ],
         bound_us: Some(10_000),
     },
     Kind { name: "Listings", methods: &[Method::List, Method::ListByPath], bound_us: Some(20_000) },

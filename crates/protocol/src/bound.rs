@@ -61,13 +61,13 @@ bounds! {
         WriteBlock ReadBlock ReportDamage ReplaceBlock ListBlocks ListVolumes EraseBlocks ConfirmBlock
         TryReadBlock IsRolledBack IsChecked FillBlock GetCopyRate AreNamed VerifyBlock SiftRecords
         LastCopied ConfirmBlocks ReadBlocks WriteBlocks ReadBehindUsers ScanDirs ScanEntries ScanTails
-        ScanRecords ReadKeptBlock FindKeptBlocks ReadSlice ReportSliceDamage;
+        ScanRecords ReadKeptBlock FindKeptBlocks ReadSlice ReportSliceDamage ShareSlots;
     Relay:
         GetAncestors Resolve Lookup StatDir LookupByPath Trace Locate GetPresentAccess FindReceipt
         NameOpenFiles GetRoom LastKnownLock CountLinks GetChain GetRemovedDir FindBlocks ReserveRoom
         FindOpenAt LogUsage CopyOut WidenDirectory FindSnapshot AwaitSnapshot Upkeep GiveUp ConfirmDisks
         PassEpoch SetMap Drain GetDrainTicket Succeed ConfirmSite AcceptDisks ReportLosses NameRack
-        FetchBlock BorrowBlock RelayCopies RelayRead;
+        FetchBlock BorrowBlock RelayCopies RelayRead NotedLookup NotedLookupByPath Note;
     Listing:
         Hello Status List ListRemoved GetLayout ListByPath GetExtents GetTailAt Pin ListUnfinished
         ListChanges SumQuotas SumOwners SumAccounts ListSubdirectories ListHistory GetPolicies

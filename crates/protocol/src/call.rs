@@ -139,6 +139,9 @@ methods! {
     170 ListUnfinished: Reader,
     171 FindReceipt: Reader,
     192 NameOpenFiles: Reader,
+    193 NotedLookup: Reader,
+    194 NotedLookupByPath: Reader,
+    195 Note: Reader,
     218 GetOutlook: Reader,
     176 AwaitChange: Reader,
     248 ListChanges: Reader,
@@ -170,6 +173,7 @@ methods! {
     167 GetLongJoin: Meta,
     215 HoldHistory: Meta,
     124 FindListSerials: Meta,
+    196 ShareSlots: Meta,
     216 ShortOfRoom: Meta,
     149 GetStrain: Meta,
 
@@ -340,13 +344,15 @@ methods! {
 }
 
 impl Method {
-    /// Whether this call may be sent as a datagram. It changes nothing, so it may run twice, and it is answered promptly.
+    /// The calls that find one entry.
+    pub const LOOKUPS: [Method; 4] =
+        [Method::Lookup, Method::LookupByPath, Method::NotedLookup, Method::NotedLookupByPath];
+
+    /// Whether this call may be sent as a datagram. It may run twice, and it is answered promptly.
     pub fn may_go_by_datagram(self) -> bool {
         use Method::*;
-        matches!(
-            self,
-            Resolve | Lookup | StatDir | List | GetLayout | LookupByPath | ListByPath | Ask
-        )
+        Method::LOOKUPS.contains(&self)
+            || matches!(self, Resolve | StatDir | List | GetLayout | ListByPath | Ask | Note)
     }
 
     /// Whether a holder of `role` may make this call.

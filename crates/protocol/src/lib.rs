@@ -45,6 +45,7 @@ pub mod losses;
 mod map;
 mod name;
 pub mod node;
+pub mod noted;
 pub mod permissions;
 pub mod planted;
 pub mod policy;

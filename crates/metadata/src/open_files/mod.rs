@@ -3,7 +3,13 @@
 //! A client renews its own pins, but not while it is stopped or cut off. So it also names its open files to a majority
 //! of one set. Each keeps that list, also through a restart (`stored`), and pins them for as long as the client is quiet. A process that ends has
 //! its connection closed, and then its list is dropped: a killed reader keeps no room for longer than one that closed its file.
+//!
+//! A file that has just been opened may be in one of the `slots` instead, which the read port is `sharing` with its set.
 
+mod port;
+mod recent;
+mod sharing;
+mod slots;
 mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +26,10 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::node::Node;
-use stored::Serials;
+pub use port::NotedCall;
+use recent::Recent;
+pub use sharing::Sharing;
+use slots::Slots;
 
 /// How often the lists are looked at. It is well within the round by which a shorter retention is put off.
 const LOOK_PERIOD: Duration = Duration::from_millis(500);
@@ -41,10 +50,16 @@ const LIST_OVERHEAD: usize = 16;
 /// The user of a credential that is bound to one.
 type Uid = Option<u32>;
 
+type Key = (Uid, ClientId);
+
 #[derive(Default)]
 pub struct OpenFiles {
     lists: Mutex<Lists>,
     named: Notify,
+    /// They have their own lock, since the read port must not wait for a walk through the lists.
+    slots: Mutex<Slots>,
+    /// Told when a list without a connection is added.
+    adopted: Notify,
 }
 
 #[derive(Default)]
@@ -54,14 +69,15 @@ struct Lists {
     room: usize,
     /// The clients whose lists may differ from what is stored.
     unstored: BTreeSet<(Uid, ClientId)>,
-    serials: Serials,
+    /// The highest of each client.
+    serials: Recent<u64>,
 }
 
 struct List {
     files: Vec<FileId>,
     instant: Option<Time>,
     serial: u64,
-    /// Nothing if it was named to an earlier process.
+    /// Nothing if it was named to an earlier process, or comes from a slot.
     line: Option<Line>,
     named: Instant,
 }
@@ -78,6 +94,29 @@ impl OpenFiles {
     pub fn oldest_instant(&self) -> Option<Time> {
         self.lists.lock().by_client.values().filter_map(|list| list.instant).min()
     }
+
+    /// The client's lists with a lower serial are void.
+    fn serial_of(&self, key: Key) -> u64 {
+        let of_list = self.lists.lock().serials.get(key).copied().unwrap_or(0);
+        of_list.max(self.slots.lock().serial_of(key))
+    }
+
+    /// Makes lists of the names that have stayed in their slots, and drops those whose slots have been emptied since.
+    fn follow_slots(&self) {
+        let rested = self.slots.lock().take_rested(Instant::now());
+        let mut lists = self.lists.lock();
+        for slots::Name { key, serial, file, came } in rested {
+            let same = lists.by_client.get(&key).filter(|it| it.serial == serial);
+            let others = same.iter().flat_map(|it| &it.files).filter(|&&it| it != file);
+            let files = others.copied().chain([file]).collect();
+            _ = lists.replace(key, List { files, instant: None, serial, line: None, named: came });
+            self.named.notify_one();
+            self.adopted.notify_one();
+        }
+        lists.drop_if(|key, list| {
+            list.line.is_none() && list.serial < self.slots.lock().serial_of(key)
+        });
+    }
 }
 
 impl List {
@@ -89,10 +128,11 @@ impl List {
 impl Lists {
     fn replace(&mut self, key: (Uid, ClientId), list: List) -> Result<(), RpcError> {
         // A client's calls can overtake each other.
-        if list.serial < self.serials.of(&key) {
+        let highest = self.serials.entry(key);
+        if list.serial < *highest {
             return Ok(());
         }
-        self.serials.note(key, list.serial);
+        *highest = list.serial;
         if list.files.is_empty() && list.instant.is_none() {
             self.remove(key);
             return Ok(());
@@ -121,10 +161,13 @@ impl Lists {
     /// Drops the lists of the clients that have hung up, or have been quiet for longer than `limit`.
     fn drop_gone(&mut self, limit: Duration) {
         let now = Instant::now();
-        let is_gone = |list: &List| {
+        self.drop_if(|_, list| {
             list.line.as_ref().is_some_and(Line::has_hung_up) || now - list.named > limit
-        };
-        let gone = self.by_client.iter().filter(|(_, list)| is_gone(list)).map(|(key, _)| *key);
+        });
+    }
+
+    fn drop_if(&mut self, is_gone: impl Fn(Key, &List) -> bool) {
+        let gone = self.by_client.iter().filter(|it| is_gone(*it.0, it.1)).map(|(key, _)| *key);
         gone.collect::<Vec<_>>().into_iter().for_each(|key| self.remove(key));
     }
 
@@ -140,9 +183,9 @@ impl Lists {
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::take_open_files);
     router.on(node, async |node: Arc<Node>, _, stored::FindListSerials(clients)| {
-        let lists = node.open_files.lists.lock();
-        Ok(clients.iter().map(|client| lists.serials.of(client)).collect())
+        Ok(clients.into_iter().map(|client| node.open_files.serial_of(client)).collect())
     });
+    slots::routes(node, router);
 }
 
 impl Node {

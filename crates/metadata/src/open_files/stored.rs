@@ -3,7 +3,7 @@
 //! The new process has no connection that would tell it of such a client's end. But a client that runs turns to some node of
 //! the region with a later serial. So an *inherited* list is dropped once any node has seen one, or else like any quiet client's.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,24 +13,22 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::SERVER_KEY;
 use tidewater_kv::{Batch, KvError, Store};
 use tidewater_protocol::codec::{self, Since};
-use tidewater_protocol::{ClientId, FileId, Time, call};
-use tokio::time::{Instant, sleep};
+use tidewater_protocol::{FileId, Time, call};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{List, Lists, Uid};
+use super::{Key, List, Lists};
 use crate::node::Node;
 
 /// It is short, since the list of a client that ends within this of a crash outlives it.
 const STORE_PERIOD: Duration = Duration::from_millis(50);
+
+/// How often the region is asked for serials, and how often at most while slots keep becoming lists.
 const ASK_PERIOD: Duration = Duration::from_secs(1);
+const MIN_ASK_PERIOD: Duration = Duration::from_millis(200);
 
 /// A list is stored once it has stood for this long, and longer for each of its files. So a busy client's list seldom is. Guesses.
-const REST: Duration = Duration::from_millis(400);
+pub const REST: Duration = Duration::from_millis(400);
 const REST_PER_FILE: Duration = Duration::from_micros(500);
-
-/// A node remembers the serials of at least so many clients, and at most twice as many.
-const REMEMBERED_CLIENTS: usize = 1 << 17;
-
-type Key = (Uid, ClientId);
 
 #[derive(Serialize, Deserialize)]
 struct Row {
@@ -45,24 +43,6 @@ struct Row {
 #[derive(Serialize, Deserialize)]
 pub struct FindListSerials(pub Vec<Key>);
 call!(FindListSerials => Vec<u64>);
-
-/// The highest serial of each recent client, in two generations.
-#[derive(Default)]
-pub struct Serials([BTreeMap<Key, u64>; 2]);
-
-impl Serials {
-    pub fn of(&self, key: &Key) -> u64 {
-        self.0.iter().find_map(|it| it.get(key)).copied().unwrap_or(0)
-    }
-
-    pub fn note(&mut self, key: Key, serial: u64) {
-        let serial = serial.max(self.of(&key));
-        self.0[0].insert(key, serial);
-        if self.0[0].len() >= REMEMBERED_CLIENTS {
-            self.0[1] = std::mem::take(&mut self.0[0]);
-        }
-    }
-}
 
 fn row_key(key: Key) -> Bytes {
     [SERVER_KEY, b"open/", &codec::encode(&key)].concat().into()
@@ -124,6 +104,7 @@ impl Node {
         loop {
             sleep(STORE_PERIOD).await;
             self.open_files.lists.lock().drop_gone(Duration::MAX);
+            self.open_files.follow_slots();
             let now = Since::in_base(self.now());
             let (batch, store) =
                 (self.open_files.lists.lock().take_changes(&mut stored, now), store.clone());
@@ -135,7 +116,7 @@ impl Node {
         }
     }
 
-    /// Drops the inherited lists whose clients have turned to another node. It ends when none is left.
+    /// Drops the lists without a connection whose clients have turned to another node, or have hung up on it.
     pub async fn drop_superseded_lists(self: Arc<Self>) {
         loop {
             let inherited = |(key, list): (&Key, &List)| list.line.is_none().then_some(*key);
@@ -143,28 +124,29 @@ impl Node {
                 self.open_files.lists.lock().by_client.iter().filter_map(inherited).collect(),
             );
             if call.0.is_empty() {
-                return;
+                self.open_files.adopted.notified().await;
+                continue;
             }
             let asks =
                 self.peers_in(self.region).into_iter().map(|(_, peer)| self.call_peer(peer, &call));
             for serials in join_all(asks).await.into_iter().flatten() {
                 let mut lists = self.open_files.lists.lock();
                 for (&key, serial) in call.0.iter().zip(serials) {
-                    if lists
-                        .by_client
-                        .get(&key)
-                        .is_some_and(|it| it.line.is_none() && it.serial < serial)
-                    {
+                    if lists.by_client.get(&key).is_some_and(|it| {
+                        it.line.is_none()
+                            && self.open_files.slots.lock().is_voided_by(key, it.serial, serial)
+                    }) {
                         lists.remove(key);
                     }
                 }
             }
-            sleep(ASK_PERIOD).await;
+            sleep(MIN_ASK_PERIOD).await;
+            _ = timeout(ASK_PERIOD - MIN_ASK_PERIOD, self.open_files.adopted.notified()).await;
         }
     }
 }
 
 #[cfg(test)]
 tidewater_formats::pin!(Metadata: |samples| {
-    samples.after::<Since<1, Row>>("open files", &row_key((Some(1), ClientId(2))));
+    samples.after::<Since<1, Row>>("open files", &row_key((Some(1), tidewater_protocol::ClientId(2))));
 });

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Fitness;
 use tidewater_net::{Env, Pool, Router, Traffic};
+use tidewater_protocol::vitals::Tally;
 use tidewater_protocol::{Method, call};
 use tokio::time::Instant;
 
@@ -126,7 +127,8 @@ impl Counts {
     fn of(traffic: &Traffic) -> Counts {
         let (tallies, deferred) = (traffic.tallies(), traffic.port_counts().deferred);
         let of = |method: Method| tallies.get(&(method as u8)).copied().unwrap_or_default();
-        let answered = of(Method::LookupByPath).plus(&of(Method::Lookup));
+        let answered =
+            Method::LOOKUPS.map(of).iter().fold(Tally::default(), |all, it| all.plus(it));
         let lookups = answered.calls() + deferred;
         let waited_us = answered.waited_us + deferred * DEFERRAL_US;
         Counts { lookups, waited_us, calls: lookups + of(Method::Mutate).calls() }

@@ -123,7 +123,7 @@ impl Node {
         .await
     }
 
-    async fn by_path<R: PathRead + PastRead<Value = R::Found>>(
+    pub async fn by_path<R: PathRead + PastRead<Value = R::Found>>(
         self: Arc<Self>,
         context: Context,
         ByPath { names, mut read }: ByPath<R>,

@@ -13,6 +13,7 @@ use tidewater_kv::Miss;
 use tidewater_net::datagram::{CallRef, News};
 use tidewater_net::{FastPath, Peer, PeerCall, Progress, Reply, decode_call};
 use tidewater_protocol::by_path::{ByPath, PathRead, Walked};
+use tidewater_protocol::noted::{Note, Noted};
 use tidewater_protocol::read::{Answer, GetLayout, List, Lookup, Scope, StatDir, When};
 use tidewater_protocol::{FsError, GroupId, Method, NodeId, Role, RpcError, Time, Timed, codec};
 use tokio::time::Instant;
@@ -24,6 +25,7 @@ use super::rules::{Obstacle, Present, Read, Step, Waits};
 use crate::hindsight::PastRead;
 use crate::machine::Machine;
 use crate::node::Node;
+use crate::open_files::{NotedCall, Sharing};
 use crate::paths::{NoWay, Way, latest_for_paths};
 
 /// How long a call may wait here for voters, or for an entry that is committed. Its handler then outlasts an election.
@@ -53,6 +55,7 @@ pub struct PortReads {
     paths: RecentPaths,
     map_version: Option<u64>,
     cold: ColdRows,
+    sharing: Sharing,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a box would be an allocation for each call")]
@@ -66,6 +69,11 @@ pub enum PortCall {
     /// A read by a path that only a handler can trace. The shard that it probably leads to is confirmed first, which is cheap here.
     Unknown(GroupId, Confirmation),
     Layout(GetLayout, Fetches),
+    /// A note, and the lookup that it came with until that has been answered.
+    Noted(Box<(NotedCall, Option<PortCall>)>),
+    Note(Note),
+    /// Its work was done as it began.
+    Done,
     Ask(Ask),
     GetMark,
 }
@@ -127,6 +135,7 @@ impl PortReads {
             own_set: BTreeSet::new(),
             paths: RecentPaths::new(node.index_filler.budget_bytes() / INDEX_BYTES_PER_PATH_BYTE),
             map_version: None,
+            sharing: Sharing::new(node.clone()),
             cold: ColdRows::new(node.fetcher.clone()),
         }
     }
@@ -419,6 +428,33 @@ impl PortReads {
         Ok(is_fetching)
     }
 
+    fn poll_noted(
+        &mut self,
+        role: &Role,
+        (noted, lookup): &mut (NotedCall, Option<PortCall>),
+        waited: Duration,
+        reply: Reply<'_>,
+    ) -> Result<Progress, RpcError> {
+        if let Some(call) = lookup {
+            match self.poll(role, call, waited, reply.draft(&mut noted.reply))? {
+                Progress::Answered(work) => (noted.work, noted.drafted_after) = (work, waited),
+                other => return Ok(other),
+            }
+            *lookup = None;
+        }
+        // A wait counts for less once its caller is crowded, and so can fall.
+        noted.drafted_after = waited.min(noted.drafted_after);
+        Ok(match noted.poll(&mut self.sharing, role, reply) {
+            Some(answered) => answered,
+            None if waited >= noted.drafted_after + CONFIRMING_TIMEOUT => Progress::LeftToHandler,
+            None => {
+                let due = self.sharing.next_look();
+                self.next_look = Some(self.next_look.map_or(due, |it| it.min(due)));
+                Progress::Waiting
+            }
+        })
+    }
+
     fn look_again(&mut self, waited: Duration, timeout: Duration) -> Progress {
         let due = self.now + (waited / 4).clamp(POLL_PERIOD, MAX_POLL_PERIOD);
         self.next_look = Some(self.next_look.map_or(due, |it| it.min(due)));
@@ -434,9 +470,11 @@ impl FastPath for PortReads {
         (self.now, self.present) = (now, Present::of(&self.node));
         self.next_look.take_if(|due| *due <= now);
         self.confirmer.handle_time(now);
+        self.sharing.handle_time(now);
         let news = crate::writes::news(&self.node);
         if self.map_version.replace(news.map_version) != Some(news.map_version) {
             self.own_set = self.node.own_set().into_iter().collect();
+            self.sharing.set_members(self.node.own_set());
             self.paths.clear();
         }
         news
@@ -446,7 +484,7 @@ impl FastPath for PortReads {
     /// past, which need no confirmation, wait for none unless they come among others.
     fn holds(&self, method: Method) -> bool {
         use Method::*;
-        matches!(method, LookupByPath | ListByPath | Lookup | List | StatDir)
+        (Method::LOOKUPS.contains(&method) || matches!(method, ListByPath | List | StatDir))
             && self.confirmer.is_about_to_ask()
     }
 
@@ -466,11 +504,17 @@ impl FastPath for PortReads {
 
     /// Each step asks for the memory that the next one reads.
     fn prefetch(&self, calls: &[CallRef]) {
-        let [lookup, list] = [Method::LookupByPath, Method::ListByPath].map(|it| it as u8);
+        let [lookup, noted, list] =
+            [Method::LookupByPath, Method::NotedLookupByPath, Method::ListByPath]
+                .map(|it| it as u8);
         let (mut paths, mut found) = (SmallVec::<[_; 32]>::new(), SmallVec::<[_; 32]>::new());
-        for call in calls.iter().filter(|it| it.method == lookup || it.method == list) {
-            let path = WirePath::split(call.message).inspect(|it| self.paths.prefetch(it.hash));
-            paths.extend(path.map(|it| (it.hash, (call.method == lookup).then_some(it.rest))));
+        for call in calls {
+            let message = match call.method {
+                method if method == noted => Noted::split(call.message).map(|it| it.1),
+                method => (method == lookup || method == list).then_some(call.message),
+            };
+            let path = message.and_then(WirePath::split).inspect(|it| self.paths.prefetch(it.hash));
+            paths.extend(path.map(|it| (it.hash, (call.method != list).then_some(it.rest))));
         }
         for &(hash, lookup) in &paths {
             found.extend(self.paths.guess(hash).inspect(|&it| prefetch(it)).map(|it| (it, lookup)));
@@ -504,6 +548,17 @@ impl FastPath for PortReads {
                 Some(StatDir(self.begin_read(role, decode_call(message)?, None, batch)?))
             }
             Method::GetLayout => Some(Layout(decode_call(message)?, Fetches::default())),
+            Method::NotedLookup | Method::NotedLookupByPath => {
+                let (noted, method, message) =
+                    NotedCall::of_lookup(method, message, batch.is_some())?;
+                let lookup = self.begin(role, method, message, batch)?;
+                lookup.map(|it| PortCall::Noted(Box::new((noted, Some(it)))))
+            }
+            Method::Note => Some(PortCall::Note(decode_call(message)?)),
+            Method::ShareSlots => {
+                self.node.open_files.take_shared(&decode_call(message)?, self.now);
+                Some(Done)
+            }
             Method::Ask => Some(Ask(decode_call(message)?)),
             Method::GetMark => Some(GetMark),
             _ => None,
@@ -537,6 +592,12 @@ impl FastPath for PortReads {
                     Err(_) => Progress::LeftToHandler,
                 })
             }
+            PortCall::Noted(noted) => self.poll_noted(role, noted, waited, reply),
+            PortCall::Note(note) => {
+                self.sharing.take_note((role, reply.line), &(*note).into(), None, false);
+                Ok(reply.send(&()))
+            }
+            PortCall::Done => Ok(reply.send(&())),
             PortCall::Ask(ask) => Ok(reply.send(&self.node.host.answer_ask(*ask))),
             PortCall::GetMark => Ok(reply.send(&self.node.mark_for_peer(role)?)),
         }
@@ -553,7 +614,10 @@ impl FastPath for PortReads {
     }
 
     fn poll_peer_call(&mut self) -> Option<PeerCall> {
-        let (to, id, ask) = self.confirmer.poll_ask()?;
+        let Some((to, id, ask)) = self.confirmer.poll_ask() else {
+            return self.sharing.poll_call();
+        };
+        self.sharing.handle_ask();
         Some(match self.present {
             Present::Confirmed => {
                 PeerCall { to, id, method: Method::Ask, message: codec::encode_message(&ask) }
@@ -569,6 +633,9 @@ impl FastPath for PortReads {
     }
 
     fn handle_peer_reply(&mut self, from: NodeId, id: u64, message: &[u8]) {
+        if self.sharing.handle_reply(from, id) {
+            return;
+        }
         if self.node.is_primary() {
             return match codec::decode_message(message) {
                 Ok(answer) => self.confirmer.handle_answer(from, id, Some(answer)),

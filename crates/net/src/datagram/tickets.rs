@@ -229,6 +229,11 @@ impl Caller {
         &self.0.role
     }
 
+    /// The connection on which it got its ticket.
+    pub fn line(&self) -> &Line {
+        &self.0.line
+    }
+
     /// The id of its ticket.
     pub fn ticket(&self) -> u64 {
         self.0.id

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tidewater_protocol::GroupId;
 
 use crate::Origin;
+use crate::datagram::Caller;
 
 /// The connection that a call came on.
 #[derive(Clone, Default)]
@@ -19,12 +20,15 @@ pub struct Line(Arc<State>);
 #[derive(Default)]
 struct State {
     has_hung_up: AtomicBool,
+    is_over: AtomicBool,
     is_for_consensus: AtomicBool,
     origin: Option<Origin>,
     machine: Option<IpAddr>,
     is_repeat: bool,
     confirmed: Option<GroupId>,
     is_write_port: bool,
+    /// The connection on which a datagram's ticket was given.
+    of_ticket: Option<Line>,
 }
 
 impl Line {
@@ -37,11 +41,12 @@ impl Line {
     }
 
     pub(super) fn of_datagram(
-        machine: IpAddr,
+        caller: &Caller,
         is_repeat: bool,
         confirmed: Option<GroupId>,
     ) -> Line {
-        Line(Arc::new(State { machine: Some(machine), is_repeat, confirmed, ..State::default() }))
+        let (machine, of_ticket) = (Some(caller.machine()), Some(caller.line().clone()));
+        Line(Arc::new(State { machine, is_repeat, confirmed, of_ticket, ..State::default() }))
     }
 
     pub(super) fn of_write(machine: IpAddr) -> Line {
@@ -85,6 +90,20 @@ impl Line {
     /// Whether the caller has closed it. One that timed out, or that this server closed for being idle, says nothing.
     pub fn has_hung_up(&self) -> bool {
         self.0.has_hung_up.load(Ordering::Relaxed)
+    }
+
+    /// The line itself, or for a read that came as a datagram the one on which its ticket was given.
+    pub fn connection(&self) -> &Line {
+        self.0.of_ticket.as_ref().unwrap_or(self)
+    }
+
+    /// Whether the connection still stands, and so will tell if the caller hangs up.
+    pub fn is_open(&self) -> bool {
+        !self.0.is_over.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn close(&self) {
+        self.0.is_over.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn handle_end(&self, error: &io::Error) {

@@ -91,6 +91,7 @@ pub async fn converse(
             session.line.handle_end(&error);
         }
     }
+    session.line.close();
     outbox.withdraw_all();
     while session.waiting.calls() > 0 {
         drop(poll_fn(|context| session.waiting.poll_next(context)).await);

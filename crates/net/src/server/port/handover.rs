@@ -43,7 +43,7 @@ pub fn hand_over(
     news.is_crowded |= shared.handed_over.fetch_add(1, Relaxed) >= CROWDED_CALLS;
     env.spawn(async move {
         let (role, _charge) = (Arc::new(to.caller.role().clone()), charge);
-        let line = Line::of_datagram(to.caller.machine(), arrival.is_repeat, confirmed);
+        let line = Line::of_datagram(&to.caller, arrival.is_repeat, confirmed);
         let handled = match (shared.router.call(&shared.env, &role, &line, &budget, frame), turns) {
             (Ok(handling), Some(turns)) => turns.pace(handling).await,
             (Ok(handling), None) => handling.await,

@@ -9,6 +9,7 @@ use super::Progress;
 use super::backlog::CROWDED_WAIT;
 use super::handover::CROWDED_CALLS;
 use super::packets::Packets;
+use crate::Line;
 use crate::datagram::{Caller, DatagramSocket, News, Replies, Source};
 
 /// This many bytes take about as long to copy, seal and send as one that has to be encoded first. A guess.
@@ -49,15 +50,26 @@ impl ReplyTo {
 
 /// The place for the reply to one call.
 pub struct Reply<'a> {
-    replies: &'a mut Replies,
-    id: u64,
+    place: Place<'a>,
+    /// The connection on which the caller got its ticket.
+    pub line: &'a Line,
     /// Whether the call has come before, and so should not be counted again.
     pub is_repeat: bool,
     /// The caller's address.
     pub machine: std::net::IpAddr,
 }
 
+enum Place<'a> {
+    Record(&'a mut Replies, u64),
+    Draft(&'a mut Vec<u8>),
+}
+
 impl Reply<'_> {
+    /// A place that only appends to `bytes`, for a reply that must wait or is part of another.
+    pub fn draft<'b>(&'b self, bytes: &'b mut Vec<u8>) -> Reply<'b> {
+        Reply { place: Place::Draft(bytes), ..*self }
+    }
+
     /// Encodes `reply`, which must be of the call's reply type.
     pub fn send(self, reply: &impl Serialize) -> Progress {
         self.send_with_tail(reply, &[])
@@ -66,12 +78,16 @@ impl Reply<'_> {
     /// The same for a reply whose last field is encoded already. `head` has the others, none of which may need a trailer.
     pub fn send_with_tail(self, head: &impl Serialize, tail: &[u8]) -> Progress {
         let mut len = 0;
-        self.replies.reply(self.id, |bytes| {
+        let mut write = |bytes: &mut Vec<u8>| {
             let start = bytes.len();
             codec::encode_message_into(head, bytes);
             len = bytes.len() - start + tail.len() / COPIED_BYTES_PER_ENCODED;
             bytes.extend_from_slice(tail);
-        });
+        };
+        match self.place {
+            Place::Record(replies, id) => replies.reply(id, write),
+            Place::Draft(bytes) => write(bytes),
+        }
         Progress::Answered(len)
     }
 }
@@ -85,8 +101,9 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    pub fn reply(&mut self, to: &ReplyTo, id: u64, is_repeat: bool) -> Reply<'_> {
-        Reply { replies: &mut self.replies, id, is_repeat, machine: to.caller.machine() }
+    pub fn reply<'a>(&'a mut self, to: &'a ReplyTo, id: u64, is_repeat: bool) -> Reply<'a> {
+        let (line, machine) = (to.caller.line(), to.caller.machine());
+        Reply { place: Place::Record(&mut self.replies, id), line, is_repeat, machine }
     }
 
     /// All replies since the last seal must be for this caller.
