@@ -27,6 +27,7 @@ mod mirrors;
 mod narrow_links;
 mod old_ids;
 mod open_files;
+mod open_slots;
 mod passes;
 mod patches;
 mod policies;

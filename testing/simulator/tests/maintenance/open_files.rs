@@ -44,7 +44,7 @@ async fn take_names(shelf: &Shelf<'_>) {
 }
 
 /// Each is whole, and gives up its room once it is closed.
-async fn read_and_close(shelf: &Shelf<'_>, open: Vec<(Reader, Vec<u8>)>) -> Outcome {
+pub async fn read_and_close(shelf: &Shelf<'_>, open: Vec<(Reader, Vec<u8>)>) -> Outcome {
     for (mut reader, bytes) in open {
         assert!(reader.read_to_end().await.map_err(violation)? == bytes);
     }
@@ -147,7 +147,7 @@ async fn open_briefly<'a>(
     Ok((caller, vec![(reader, contents(2).into())]))
 }
 
-fn lasting() -> Shape {
+pub fn lasting() -> Shape {
     Shape { retention: Duration::from_secs(20), learners: 3, ..shape(2, 6) }
 }
 
