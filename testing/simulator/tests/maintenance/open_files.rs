@@ -147,7 +147,7 @@ async fn open_briefly<'a>(
     Ok((caller, vec![(reader, contents(2).into())]))
 }
 
-pub fn lasting() -> Shape {
+fn lasting() -> Shape {
     Shape { retention: Duration::from_secs(20), learners: 3, ..shape(2, 6) }
 }
 

@@ -12,12 +12,16 @@ use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 use tokio::time::sleep;
 
 use crate::absent_regions::until_empty;
-use crate::open_files::{lasting, read_and_close};
+use crate::open_files::read_and_close;
 use crate::shelf::{contents, violation};
-use crate::{EAST, Outcome, Shelf, WEST, check, pass_s};
+use crate::{EAST, Outcome, Shelf, WEST, check, pass_s, shape};
 
 /// The first is looked up by its path, and the second in a directory whose id is known.
 const PATHS: [&str; 2] = ["/0/file", "/file"];
+
+fn brief() -> Shape {
+    Shape { retention: Duration::from_secs(4), learners: 3, ..shape(2, 6) }
+}
 
 fn long() -> Vec<u8> {
     contents(2).repeat(4)
@@ -41,10 +45,10 @@ async fn prepare<'a>(
     Ok(caller)
 }
 
-/// Removes the file of a client that is stopped, which must find it whole three retention periods later.
+/// Removes the file of a client that is stopped, which must find it whole five retention periods later.
 async fn outlast(shelf: &Shelf<'_>, caller: &Caller<'_>, path: &str, reader: Reader) -> Outcome {
     shelf.client(EAST).remove(path).await.map_err(violation)?;
-    pass_s(60).await;
+    pass_s(20).await;
     for region in [EAST, WEST] {
         let nodes = shelf.cluster.nodes(region, NodeKind::Meta);
         nodes.iter().filter(|it| !it.machine.is_running()).for_each(|it| it.start());
@@ -71,22 +75,22 @@ fn check_a_death_at_each_open(shape: Shape, is_warm: bool) {
 
 #[test]
 fn a_file_is_kept_if_its_client_stops_and_any_node_dies_as_an_open_by_datagram_returns() {
-    check_a_death_at_each_open(lasting(), true);
+    check_a_death_at_each_open(brief(), true);
 }
 
 #[test]
 fn a_file_is_kept_if_its_client_stops_and_any_node_dies_as_an_open_over_a_connection_returns() {
-    check_a_death_at_each_open(lasting(), false);
+    check_a_death_at_each_open(brief(), false);
 }
 
 #[test]
 fn a_file_is_kept_likewise_before_an_upgrade_is_finalized() {
-    check_a_death_at_each_open(Shape { level: Level::BASE, ..lasting() }, true);
+    check_a_death_at_each_open(Shape { level: Level::BASE, ..brief() }, true);
 }
 
 #[test]
 fn a_file_is_kept_if_its_client_stops_at_once_and_the_whole_set_restarts() {
-    check(0..2, lasting(), async |shelf| {
+    check(0..2, brief(), async |shelf| {
         let caller = prepare(shelf, WEST, PATHS[0], true).await?;
         let reader = caller.client.open(PATHS[0]).await.map_err(violation)?;
         caller.machine.set_paused(true);
@@ -102,7 +106,7 @@ fn a_file_is_kept_if_its_client_stops_at_once_and_the_whole_set_restarts() {
 /// Only one of them can have the slot.
 #[test]
 fn files_that_are_opened_together_or_among_other_lookups_are_all_kept() {
-    check(0..3, lasting(), async |shelf| {
+    check(0..3, brief(), async |shelf| {
         shelf.client(EAST).put(PATHS[1], long()).await.map_err(violation)?;
         let caller = prepare(shelf, EAST, PATHS[0], true).await?;
         let readers = try_join_all(PATHS.map(|it| caller.client.open(it))).await.unwrap();
@@ -112,7 +116,7 @@ fn files_that_are_opened_together_or_among_other_lookups_are_all_kept() {
         for path in PATHS {
             shelf.client(EAST).remove(path).await.map_err(violation)?;
         }
-        pass_s(60).await;
+        pass_s(20).await;
         caller.machine.set_paused(false);
         read_and_close(shelf, readers.into_iter().map(|it| (it, long())).collect()).await
     });
@@ -120,8 +124,8 @@ fn files_that_are_opened_together_or_among_other_lookups_are_all_kept() {
 
 #[test]
 fn a_client_that_is_killed_as_its_open_returns_or_after_a_stop_keeps_nothing() {
-    check(0..2, lasting(), async |shelf| {
-        for (is_warm, stop_s) in [(true, 0), (false, 0), (true, 30), (false, 30)] {
+    check(0..2, brief(), async |shelf| {
+        for (is_warm, stop_s) in [(true, 0), (false, 0), (true, 10), (false, 10)] {
             let caller = prepare(shelf, EAST, PATHS[0], is_warm).await?;
             let _reader = caller.client.open(PATHS[0]).await.map_err(violation)?;
             caller.machine.set_paused(true);
@@ -136,7 +140,7 @@ fn a_client_that_is_killed_as_its_open_returns_or_after_a_stop_keeps_nothing() {
 
 #[test]
 fn a_closed_file_is_not_kept_for_an_idle_client_though_datagrams_are_lost() {
-    check(0..4, lasting(), async |shelf| {
+    check(0..4, brief(), async |shelf| {
         let caller = prepare(shelf, EAST, PATHS[0], true).await?;
         let everywhere = Route::between(Side::Region(EAST), Side::Region(EAST));
         let loss = shelf.world.afflict(everywhere, Trouble::DatagramLoss(0.3));
@@ -152,7 +156,7 @@ fn a_closed_file_is_not_kept_for_an_idle_client_though_datagrams_are_lost() {
 
 #[test]
 fn an_open_takes_one_request_and_only_the_last_close_takes_another() {
-    check(0..2, lasting(), async |shelf| {
+    check(0..2, brief(), async |shelf| {
         for (region, path) in [EAST, WEST].into_iter().zip(PATHS) {
             let caller = prepare(shelf, region, path, true).await?;
             let client = &caller.client;
@@ -166,8 +170,9 @@ fn an_open_takes_one_request_and_only_the_last_close_takes_another() {
             }
             client.open(path).await.map_err(violation)?;
             assert_eq!(client.requests() - before, 21);
-            pass_s(30).await;
+            pass_s(10).await;
             assert_eq!(client.requests() - before, 22);
+            shelf.client(EAST).remove(path).await.map_err(violation)?;
         }
         Ok(())
     });
