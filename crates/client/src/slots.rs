@@ -1,7 +1,7 @@
-//! Having the lookup of an open name its file, in this client's [slot](tidewater_protocol::noted) at that replica set.
+//! Having the lookup of an open name its file, in one of this client's [slots](tidewater_protocol::noted) at that replica set.
 //!
 //! The file stays there until it is closed, or has got into the list of lasting files. The next lookup at that set then
-//! empties the slot on its way. If none comes, a call of its own does. An open that finds the slot taken, or a cluster that
+//! empties the slot on its way. If none comes, a call of its own does. An open that finds every slot taken, or a cluster that
 //! has none, names its file as in [`crate::open_files`].
 
 use std::sync::{Arc, OnceLock, Weak};
@@ -17,6 +17,9 @@ use crate::pins::Pins;
 use crate::retry::Purpose;
 use crate::walk::Walk;
 use crate::{Client, Result};
+
+/// A client has so many at each set. Further opens share a list, which is cheap for so busy a client. A guess.
+const MAX_SLOTS: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Slots(Mutex<SmallVec<[Slot; 1]>>);
@@ -95,12 +98,19 @@ impl Client {
         let map = Some(self.map()).filter(|map| map.level >= noted::LEVEL)?;
         let set = map.replicas(group, self.region())[0];
         let mut slots = pins.slots.0.lock();
-        if slots.iter().all(|it| it.set != set) {
-            let last_note = Note { slot: ClientId(self.env().random()), serial: 0 };
-            let (tenant, is_filled, is_emptying) = Default::default();
-            slots.push(Slot { set, group, last_note, tenant, is_filled, is_emptying });
-        }
-        let slot = slots.iter_mut().find(|it| it.set == set && it.is_free(pins))?;
+        let of_set = || slots.iter().enumerate().filter(|(_, it)| it.set == set);
+        let free = of_set().filter(|(_, it)| it.is_free(pins)).max_by_key(|(_, it)| it.is_filled);
+        let index = match free {
+            Some((index, _)) => index,
+            None if tenant.is_none() || of_set().count() == MAX_SLOTS => return None,
+            None => {
+                let last_note = Note { slot: ClientId(self.env().random()), serial: 0 };
+                let (tenant, is_filled, is_emptying) = Default::default();
+                slots.push(Slot { set, group, last_note, tenant, is_filled, is_emptying });
+                slots.len() - 1
+            }
+        };
+        let slot = &mut slots[index];
         let was_filled = slot.is_filled;
         if let Some(tenant) = tenant {
             (slot.group, slot.tenant, slot.is_filled) = (group, Arc::downgrade(tenant), true);

@@ -33,8 +33,9 @@ const FORGET_AFTER: Duration = Duration::from_secs(1);
 /// Emptied slots are told no more often than this, unless they fill a packet. It is short beside the rest of a name.
 const EMPTIED_PERIOD: Duration = Duration::from_millis(20);
 
-/// The ids of these calls lie above those of asks. This one is for calls whose reply is of no interest.
-const FIRST_ID: u64 = 1 << 63;
+/// The ids of these calls lie above those of asks, and below the bits that a packet gives to the epoch. This one is for
+/// calls whose reply is of no interest.
+const FIRST_ID: u64 = 1 << 46;
 
 pub struct Sharing {
     node: Arc<Node>,

@@ -20,8 +20,9 @@ use super::stored::REST;
 use super::{Key, OpenFiles, Uid};
 use crate::node::Node;
 
-/// How long a handler waits for most of its set. The client then names the file itself, and may try other sets. A guess.
-const TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a handler waits for most of its set. The client then names the file itself, and may try other sets.
+/// With 100 ms, those calls fed an overload. A peer that is silent is given up sooner.
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A note as one node passes it to another, with the file that the slot has taken.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use tidewater_protocol::{NodeKind, RegionId};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Caller, Shape};
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::absent_regions::until_empty;
 use crate::open_files::read_and_close;
@@ -103,18 +103,22 @@ fn a_file_is_kept_if_its_client_stops_at_once_and_the_whole_set_restarts() {
     });
 }
 
-/// Only one of them can have the slot.
+/// They are more than the client has slots.
 #[test]
 fn files_that_are_opened_together_or_among_other_lookups_are_all_kept() {
-    check(0..3, brief(), async |shelf| {
-        shelf.client(EAST).put(PATHS[1], long()).await.map_err(violation)?;
-        let caller = prepare(shelf, EAST, PATHS[0], true).await?;
-        let readers = try_join_all(PATHS.map(|it| caller.client.open(it))).await.unwrap();
-        caller.client.stat(PATHS[0]).await.map_err(violation)?;
+    check(0..2, brief(), async |shelf| {
+        let paths = Vec::from_iter((0..10).map(|number| format!("/0/file-{number}")));
+        for path in &paths[1..] {
+            shelf.client(EAST).put(path.as_str(), long()).await.map_err(violation)?;
+        }
+        let caller = prepare(shelf, EAST, &paths[0], true).await?;
+        let opens = paths.iter().map(|it| caller.client.open(it.as_str()));
+        let readers = try_join_all(opens).await.map_err(violation)?;
+        caller.client.stat(paths[0].as_str()).await.map_err(violation)?;
         assert!(caller.client.open("/missing").await.is_err());
         caller.machine.set_paused(true);
-        for path in PATHS {
-            shelf.client(EAST).remove(path).await.map_err(violation)?;
+        for path in &paths {
+            shelf.client(EAST).remove(path.as_str()).await.map_err(violation)?;
         }
         pass_s(20).await;
         caller.machine.set_paused(false);
@@ -163,13 +167,14 @@ fn an_open_takes_one_request_and_only_the_last_close_takes_another() {
             // The first open also learns where the file's bytes are.
             client.open(path).await.map_err(violation)?;
             sleep(Duration::from_millis(600)).await;
-            let before = client.requests();
+            let (before, began) = (client.requests(), Instant::now());
             for _ in 0..10 {
                 client.open(path).await.map_err(violation)?;
                 client.stat(path).await.map_err(violation)?;
             }
             client.open(path).await.map_err(violation)?;
             assert_eq!(client.requests() - before, 21);
+            assert!(began.elapsed() < Duration::from_millis(200), "an open waited for a timeout");
             pass_s(10).await;
             assert_eq!(client.requests() - before, 22);
             shelf.client(EAST).remove(path).await.map_err(violation)?;
