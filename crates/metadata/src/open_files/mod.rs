@@ -85,9 +85,10 @@ struct List {
 impl OpenFiles {
     /// Those of `files`, which are in order, that a client of this node has open.
     pub fn among(&self, files: &[FileId]) -> BTreeSet<FileId> {
+        let is_wanted = |file: &FileId| files.binary_search(file).is_ok();
         let lists = self.lists.lock();
-        let open = lists.by_client.values().flat_map(|list| &list.files);
-        open.filter(|file| files.binary_search(file).is_ok()).copied().collect()
+        let listed = lists.by_client.values().flat_map(|list| &list.files).copied();
+        listed.filter(is_wanted).chain(self.slots.lock().waiting(is_wanted)).collect()
     }
 
     /// The oldest instant that a client of this node is reading at.
@@ -103,8 +104,8 @@ impl OpenFiles {
 
     /// Makes lists of the names that have stayed in their slots, and drops those whose slots have been emptied since.
     fn follow_slots(&self) {
-        let rested = self.slots.lock().take_rested(Instant::now());
         let mut lists = self.lists.lock();
+        let rested = self.slots.lock().take_rested(Instant::now());
         for slots::Name { key, serial, file, came } in rested {
             let same = lists.by_client.get(&key).filter(|it| it.serial == serial);
             let others = same.iter().flat_map(|it| &it.files).filter(|&&it| it != file);

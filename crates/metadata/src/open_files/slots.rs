@@ -52,6 +52,7 @@ struct Slot {
     line: Option<Line>,
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Name {
     pub key: Key,
     pub serial: u64,
@@ -85,6 +86,12 @@ impl Slots {
     pub fn is_voided_by(&mut self, key: Key, serial: u64, theirs: u64) -> bool {
         let line = self.latest.get(key).and_then(|it| it.line.as_ref());
         theirs > serial | u64::from(line.is_some_and(Line::is_open))
+    }
+
+    /// The files in the queue that are wanted, unless their names are void.
+    pub fn waiting(&mut self, is_wanted: impl Fn(&FileId) -> bool) -> Vec<FileId> {
+        let wanted: Vec<_> = self.names.iter().filter(|it| is_wanted(&it.file)).copied().collect();
+        wanted.iter().filter(|it| self.serial_of(it.key) <= it.serial).map(|it| it.file).collect()
     }
 
     /// Takes the names that have rested out of the queue, and returns those that are not void.
@@ -189,7 +196,9 @@ mod tests {
             slots.fill(Filled { user: None, note, file }, None, now);
         }
         assert!(slots.take_rested(now + REST / 2).is_empty());
-        slots.take_rested(now + REST).iter().map(|it| it.file.0[0]).collect()
+        let waiting = slots.waiting(|_| true);
+        assert!(slots.take_rested(now + REST).iter().map(|it| &it.file).eq(&waiting));
+        waiting.iter().map(|it| it.0[0]).collect()
     }
 
     #[test]
