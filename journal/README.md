@@ -177,6 +177,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [s3-gateway](s3-gateway.md): a stateless gateway, its keys, and why it is on an older `s3s`
 - [import](import.md): resuming with no state, and what becomes of an ACL
 - [datagrams](datagrams.md): tickets, sealed packets and repeats
+- [naming-in-the-lookup](naming-in-the-lookup.md): an open that tells a majority of its file in one request
 - [client-fast-path](client-fast-path.md): what a call costs a quiet client
 - [one-trip-from-afar](one-trip-from-afar.md): a create that returns before the primary answers
 - [looking-at-callers](looking-at-callers.md): one look at a mount's caller for each request
