@@ -6,7 +6,10 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
+use fjall::config::{
+    BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry,
+    PartitioningPolicy, PinningPolicy,
+};
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 
 use super::compactor::Compactor;
@@ -26,6 +29,10 @@ const MAX_OPEN_TABLES: usize = 1 << 14;
 
 /// A journal begins as a file of zeros. No batch has this many in a row, since long values are compressed.
 const ZEROS: &[u8] = &[0; 128 << 10];
+
+/// The bits for each key in the filters of each level. The last level has nine tenths of the keys, and is asked in vain only about
+/// names that do not exist. So its filters are small, and let one such key in eleven through.
+const FILTER_BITS: [f32; 7] = [19.0, 10.0, 10.0, 10.0, 10.0, 10.0, 5.0];
 
 /// The keyspace in which fjall lists the others.
 const CATALOG: &str = "0";
@@ -149,8 +156,9 @@ fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Every table's index and filter stay in memory, so that a get reads one block. They are about a
-/// fortieth of the store. In fjall's cache, the blocks that are read once would push them out.
+/// thirtieth of the store. In fjall's cache, the blocks that are read once would push them out.
 pub fn options(memory_bytes: u64) -> KeyspaceCreateOptions {
+    let bloom = |bits| FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(bits));
     KeyspaceCreateOptions::default()
         .compaction_strategy(Arc::new(plan::never()))
         .max_memtable_size(rand::random_range(MEMTABLE_BYTES).min(memory_bytes))
@@ -158,8 +166,7 @@ pub fn options(memory_bytes: u64) -> KeyspaceCreateOptions {
             CompressionType::None,
             CompressionType::Lz4,
         ]))
-        // This leaves out the last level's filters, which would double that memory.
-        .expect_point_read_hits(true)
+        .filter_policy(FilterPolicy::new(FILTER_BITS.map(bloom)))
         .filter_block_partitioning_policy(PartitioningPolicy::all(false))
         .index_block_partitioning_policy(PartitioningPolicy::all(false))
         .filter_block_pinning_policy(PinningPolicy::all(true))
