@@ -57,6 +57,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [watching-and-finding](watching-and-finding.md): a cursor that outlives promotions, and an index that only large directories pay for
 - [longer-rounds](longer-rounds.md): rounds of up to 2 ms, the profile of a read, and five ideas that gained nothing
 - [cold-reads](cold-reads.md): why an aged cluster took 5.5 requests a call
+- [cheap-misses](cheap-misses.md): a reader of the store's tables that never waits, and a cache that had lost its policy
 - [pruning-from-memory](pruning-from-memory.md): the heads of queues, a pass that fetches first, and an index that stops churning
 - [stalls-that-grow](stalls-that-grow.md): why 200 ms became seconds
 - [outliers](outliers.md): a node that is slow without halting

@@ -43,3 +43,5 @@ We had hoped to halve the cost, and took a fifth off it.
 
 The port now steps a cold read twice and encodes its answer from rows, and its profile is flat: probes of the caches 2.7 µs, the codec 2.8, copies 1.6, the kernel 5.9. So one thread serves some 38,000 such reads a second before it needs a helper.
 The store's part is as it was. A disk with a real latency was not measured with this.
+
+The port has since come to [read the rows itself](cheap-misses.md), and the mean of fetch times is gone.

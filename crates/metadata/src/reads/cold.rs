@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::fetcher::{ADMISSION_TIMEOUT, BatchReceipt, Fetcher, MissBatch};
 use crate::node::MAX_FETCHES_PER_READ;
 
-/// A fetch takes the port's own thread about as long as four lookups.
+/// A fetch takes the port's own thread about as long as four lookups. A guess.
 const WORK_BYTES_PER_FETCH: usize = 1024;
 
 /// The first look for a row comes this long after its read began, as a flash disk needs. After each few looks the gap grows by as much.
