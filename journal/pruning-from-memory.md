@@ -50,6 +50,8 @@ The filler's gain in time is about 3% by the profile, which one run's total cann
 A node then read, for 3,300 calls a second: 1,800 rows of entries and of the coordinator's children, 540 directories' own rows, 410 blocks for listings, 135 absent names, and **about 100 for all applying and purging**, which is 0.25 for a write.
 With a retention of 10 s most versions are still in the memtable when they are pruned. With a day's, each costs one read more.
 
+Purges kept pace at 13,000 calls a second, with the store's own reader. They did not in a run without it at 20,000, in which the median call took a second: 239 of 256 marked files were left, though their removals may have failed too.
+
 ## Not built
 
 - **Loading all of a directory's children when a path is cold at the coordinator.** By the counts that might save a sixth of the reads of a cold start. But the coordinator does not know how wide a directory is, and a wide one would cost 25 blocks for a name.
