@@ -93,6 +93,7 @@ With the older model nothing gets round the sleep: tmpfs refuses `RWF_NOWAIT`, a
 - **Huge pages**, which a node with a small `cache` turns off, took a call from 252 µs to 249 in two runs side by side, and the largest node from 784 MB to 1,600. They stay off.
 - **Every block went into fjall's cache at first**, at 2.3 µs a call, and was decoded in three cold buffers. Now only a block that will be asked for again does, and the allocator's threads keep blocks of up to 8 KiB.
   Reading and decoding at the port fell from 8.0 µs a call to 5.6 with both.
+- **At first the port began no read while half of the runners' room was taken.** That repeated the old mistake: runners that only lack a core fill it too, and the port's misses then keep it full. We found that by reading, and did not measure it.
 - **The row is not handed to its read.** It enters the cache, and the read is stepped again at once, while those lines are warm.
 - A tombstone at the head of each run would have let fjall's own filters rule out a table for a listing. But a compaction can take it down without the run's rows.
 
@@ -100,11 +101,12 @@ With the older model nothing gets round the sleep: tmpfs refuses `RWF_NOWAIT`, a
 
 - Memory beside the `cache`: by our reckoning a hundredth of the store for the second index, a little less for the last level's filter, 2 bytes for each run of an upper table, and 256 KiB for each 65,000 keys in the memtables.
 - Each upper table is read once more after it is written, and after a start.
-- To begin a read can block, if the file system must read its own metadata or the disk's queue is full. So the port begins none while 256 reads wait for runners.
+- To begin a read can block, if the file system must read its own metadata or the disk's queue is full. So a thread of the port begins none while 64 of its reads have outlasted their looks.
 - The port's own threads now do the reading, the kernel's part included. So a cold crowd needs their helpers sooner.
 - A lone cold read is looked for every 100 µs, where its handler was woken.
 
 ## What stands in the way
 
 A cold row still takes the port about 20 µs in the crowd, a quarter of it in the kernel. Most of the rest is misses of the processor's cache, one after another: filters, the index, the slot of the row.
+At full size, with the other changes of that day, a call made 0.69 reads where 0.45 would do.
 A round's misses could prefetch for each other. And a node that has just started meets each directory for the first time, at up to three reads each, though their rows lie together in a few thousand blocks.

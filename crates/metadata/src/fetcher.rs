@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
-use tidewater_kv::{KvError, Miss, NotAtHand};
+use tidewater_kv::{KvError, Miss};
 use tidewater_net::{Env, Room};
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 use tokio::time::timeout;
@@ -106,15 +106,10 @@ impl Fetcher {
         Some(Admission { room: Arc::new(self.room.try_take(1)?) })
     }
 
-    /// See [`Miss::try_fetch`]. It does nothing while many reads wait for the runners, since even to begin a read can block if the
-    /// disk's own queue is full.
-    pub fn try_fetch(&self, miss: &mut Miss) -> Result<(), NotAtHand> {
-        if self.room.is_half_free() { miss.try_fetch() } else { Err(NotAtHand::MustWait) }
-    }
-
     /// Brings what was missed into the cache, and returns whether it could.
     pub async fn fetch(self: &Arc<Self>, mut miss: Miss, admission: &Admission) -> bool {
-        if self.try_fetch(&mut miss).is_ok() {
+        // Even to begin a read can block this thread, if the disk's own queue is full.
+        if self.room.is_half_free() && miss.try_fetch().is_ok() {
             return true;
         }
         let (done, result) = oneshot::channel();

@@ -24,10 +24,16 @@ const LOOKS_PER_GAP: u32 = 4;
 /// After so many looks, in 6 ms or more, a runner waits for the row. That also reports a bad sector, which a look cannot tell.
 const MAX_LOOKS: u32 = 20;
 
+/// While so many reads have outlasted their looks, the thread begins no other, since that can block once the disk's own queue is
+/// full. The runners' backlog is no such sign: it also grows when they only lack a core. A guess, within a usual queue.
+const MAX_OVERDUE: usize = 64;
+
 /// The misses of one thread of the port.
 pub struct ColdRows {
     fetcher: Arc<Fetcher>,
     open: Option<MissBatch>,
+    /// Each overdue fetch holds a clone.
+    overdue: Arc<()>,
 }
 
 /// What has been fetched for one call.
@@ -35,6 +41,8 @@ pub struct ColdRows {
 pub struct Fetches {
     count: usize,
     stage: Stage,
+    /// See [`MAX_OVERDUE`].
+    overdue: Option<Arc<()>>,
 }
 
 #[derive(Default)]
@@ -78,7 +86,7 @@ impl Fetches {
 
 impl ColdRows {
     pub fn new(fetcher: Arc<Fetcher>) -> ColdRows {
-        ColdRows { fetcher, open: None }
+        ColdRows { fetcher, open: None, overdue: Arc::default() }
     }
 
     /// Takes a call's fetch as far as it can go, and says whether the call must still wait. It fails if the disk has too much to do.
@@ -88,20 +96,27 @@ impl ColdRows {
         }
         fetches.stage = match std::mem::take(&mut fetches.stage) {
             Stage::Looking { mut miss, looks, due } if due <= now => {
-                match self.fetcher.try_fetch(&mut miss) {
+                let is_disk_slow = Arc::strong_count(&self.overdue) > MAX_OVERDUE;
+                match if is_disk_slow { Err(NotAtHand::MustWait) } else { miss.try_fetch() } {
                     Ok(()) => Stage::Over,
                     Err(NotAtHand::Soon) if looks < MAX_LOOKS => {
                         let due = now + LOOK_GAP * (1 + looks / LOOKS_PER_GAP);
                         Stage::Looking { miss, looks: looks + 1, due }
                     }
-                    Err(_) => self.give_to_runner(miss, now),
+                    Err(lack) => {
+                        fetches.overdue = (lack == NotAtHand::Soon).then(|| self.overdue.clone());
+                        self.give_to_runner(miss, now)
+                    }
                 }
             }
             Stage::Unadmitted { since, .. } if now >= since + ADMISSION_TIMEOUT => {
                 return Err(RpcError::Behind);
             }
             Stage::Unadmitted { miss, since } => self.give_to_runner(miss, since),
-            Stage::WithRunner(receipt) if receipt.is_over() => Stage::Over,
+            Stage::WithRunner(receipt) if receipt.is_over() => {
+                fetches.overdue = None;
+                Stage::Over
+            }
             waiting => waiting,
         };
         Ok(!matches!(fetches.stage, Stage::Over))
