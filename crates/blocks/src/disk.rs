@@ -58,6 +58,9 @@ pub struct Disk {
     acknowledged: Mutex<BTreeMap<VolumeId, u64>>,
     /// Whether the device has failed since it last passed a probe.
     suspect: AtomicBool,
+    /// Erasures queue here, before they take any lock that writers need. So a write waits for the syncs of one
+    /// erasure, however many are due. Behind eight, on a disk whose syncs took 20 ms, publishes were refused.
+    erasing: Mutex<()>,
     probing: Mutex<()>,
     testifying: Mutex<()>,
 }
@@ -100,6 +103,7 @@ impl Disk {
             locks,
             acknowledged: Mutex::default(),
             suspect: false.into(),
+            erasing: Mutex::default(),
             probing: Mutex::default(),
             testifying: Mutex::default(),
         })
@@ -124,6 +128,7 @@ impl Disk {
     /// Durably notes that it has run for one such `period` since the last call, and gives up the kept blocks whose time is up.
     pub fn tick(&self, period: Duration) -> Result<(), BlockServiceError> {
         for some in self.held.tick(period).chunks(ERASED_AT_ONCE) {
+            let _alone = self.erasing.lock();
             let _turns = self.lock(some.iter().copied());
             self.remove(&Vec::from_iter(some.iter().copied().filter(|&it| self.held.is_due(it))))?;
         }
@@ -395,6 +400,7 @@ impl Disk {
         let keeps = self.kept.keep_for.is_some();
         let is_slow = keeps && self.store.spins.load(Relaxed);
         for some in blocks.chunks(if is_slow { COPIED_AT_ONCE } else { ERASED_AT_ONCE }) {
+            let _alone = self.erasing.lock();
             let _turns = self.lock(some.iter().copied());
             let some = Vec::from_iter(some.iter().copied().filter(|&it| !self.held.contains(it)));
             match if keeps { self.keep(&some) } else { Ok(()) } {

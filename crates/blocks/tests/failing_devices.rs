@@ -5,8 +5,8 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
@@ -179,4 +179,37 @@ fn a_full_device_keeps_erased_blocks_in_their_places_and_frees_them_in_time() {
     assert_eq!((listed(), disk.read_block(wanted.id())), (vec![wanted.id()], Ok(wanted)));
     let left = disk.usage().unwrap();
     assert_eq!((left.kept_bytes, left.used_bytes), (0, usage.used_bytes / 2));
+}
+
+/// Each erasure takes one sync, and so does each half of the write.
+#[test]
+fn a_write_does_not_wait_for_all_the_erasures_that_came_before_it() {
+    const ERASURES: u32 = 24;
+    let dir = tempdir().unwrap();
+    let (is_slow, syncs) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
+    let (slow, count) = (is_slow.clone(), syncs.clone());
+    let disk = &open(dir.path(), move |event| {
+        if event == Event::Sync && slow.load(SeqCst) {
+            count.fetch_add(1, SeqCst);
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        Ok(())
+    });
+    (0..=ERASURES).for_each(|number| disk.write(&block(number), Epoch(1)).unwrap());
+    let new = block(ERASURES + 1);
+
+    is_slow.store(true, SeqCst);
+    let waited_for = std::thread::scope(|scope| {
+        for id in (0..ERASURES).map(|number| block(number).id()) {
+            scope.spawn(move || disk.erase(&[id]).unwrap());
+        }
+        while syncs.load(SeqCst) < 2 {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let before = syncs.load(SeqCst);
+        disk.write(&new, Epoch(1)).unwrap();
+        is_slow.store(false, SeqCst);
+        syncs.load(SeqCst) - before
+    });
+    assert!(waited_for < ERASURES as usize / 2, "the write waited for {waited_for} syncs");
 }
