@@ -85,7 +85,7 @@ impl Client {
         let (seed, welcome, reading) =
             first_welcome(&env, &peers, &addresses, affinity, deadline).await?;
         // Among a crowd that is starting, the first reads will be slow too.
-        let detector = Detector::default();
+        let detector = Detector::new(affinity as u64);
         if reading.heard - reading.asked >= FIRST_LOOK {
             detector.handle_slow_answer(Purpose::Read, reading.asked, reading.heard);
         }

@@ -1,7 +1,7 @@
 //! The failure detector: when a client gives up on an attempt. There is no socket or clock in here.
 //!
 //! It watches the node, not the call. A node that is merely busy still answers pings or other calls, or says that it is
-//! crowded, and is not sent the request a second time. Only silence is quickly taken for a failure.
+//! crowded, and is not sent the request a second time. Only a second of silence is taken for a failure.
 
 use std::time::Duration;
 
@@ -16,7 +16,12 @@ pub(crate) const FIRST_LOOK: Duration = Duration::from_millis(60);
 /// A read is [hedged](crate::hedge) after this much silence, whatever its budget. A crowded node defers a call in less than half of that.
 pub(crate) const SHORT_SILENCE: Duration = Duration::from_millis(120);
 
-/// Any call goes to any other node after this much.
+/// A call goes to any other node, which may take a dial, after this much silence and up to the jitter more. Whatever a client
+/// does sooner, a whole crowd does in the first moments of a flood. See journal/silence.md.
+const TIMEOUT: Duration = Duration::from_millis(900);
+const MAX_JITTER_MS: u64 = 200;
+
+/// A node that is well and has time is never silent for this long.
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_millis(300);
 
 /// Where there is lag, packets get lost and TCP takes a while to send them again. Going to another
@@ -59,7 +64,10 @@ pub(crate) struct Attempt {
 
 /// How long answers have lately taken. A request that has waited no more than twice as long is only in the queue with the rest.
 #[derive(Default)]
-pub(crate) struct Detector(Mutex<Recent>);
+pub(crate) struct Detector {
+    recent: Mutex<Recent>,
+    jitter: Duration,
+}
 
 #[derive(Default)]
 struct Recent {
@@ -71,45 +79,50 @@ struct Recent {
 }
 
 impl Detector {
+    /// Each client has its own `random` number, so that a crowd does not leave a node in one instant.
+    pub fn new(random: u64) -> Detector {
+        Detector { jitter: Duration::from_millis(random % MAX_JITTER_MS), ..Detector::default() }
+    }
+
     pub fn handle_slow_answer(&self, purpose: Purpose, began: Instant, now: Instant) {
         if now - began > self.slowest(purpose, now) {
-            self.0.lock().slowest[purpose as usize] = Some((now - began, now));
+            self.recent.lock().slowest[purpose as usize] = Some((now - began, now));
         }
     }
 
     /// A node has said that it is crowded.
     pub fn handle_crowd(&self, now: Instant) {
-        self.0.lock().crowded_at = Some(now);
+        self.recent.lock().crowded_at = Some(now);
     }
 
     /// Most nodes of a set answer pings late, and no call.
     pub fn handle_congestion(&self, now: Instant) {
-        self.0.lock().congested_at = Some(now);
+        self.recent.lock().congested_at = Some(now);
     }
 
     /// A call that was `due` to go on by then has done so `now`.
     pub fn handle_waking(&self, due: Instant, now: Instant) {
         if now - due >= STARVED_AFTER {
-            self.0.lock().starved_at = Some(now);
+            self.recent.lock().starved_at = Some(now);
         }
     }
 
     /// Whether this client has lately been too slow to tell a silent node from one that it had no time to hear.
     pub fn is_starved(&self, now: Instant) -> bool {
-        self.0.lock().starved_at.is_some_and(|at| now - at < MEMORY)
+        self.recent.lock().starved_at.is_some_and(|at| now - at < MEMORY)
     }
 
     pub fn is_congested(&self, now: Instant) -> bool {
-        self.0.lock().congested_at.is_some_and(|at| now - at < MEMORY)
+        self.recent.lock().congested_at.is_some_and(|at| now - at < MEMORY)
     }
 
     pub fn slowest(&self, purpose: Purpose, now: Instant) -> Duration {
-        let slowest = self.0.lock().slowest[purpose as usize];
+        let slowest = self.recent.lock().slowest[purpose as usize];
         slowest.filter(|&(_, came)| now - came < MEMORY).map_or(Duration::ZERO, |(took, _)| took)
     }
 
     pub fn is_crowded(&self, now: Instant) -> bool {
-        self.0.lock().crowded_at.is_some_and(|at| now - at < MEMORY)
+        self.recent.lock().crowded_at.is_some_and(|at| now - at < MEMORY)
     }
 
     /// How long reads wait in a crowd. No node of any kind is suspected before it has had as long, since every
@@ -131,7 +144,7 @@ impl Detector {
     /// A connection that is seldom used knows no lag, so the client's slowest read counts too.
     pub fn silence_limit(&self, lag: Duration, now: Instant) -> Duration {
         let as_slow_as_any = self.slowest(Purpose::Read, now).min(MAX_USUAL_SILENCE);
-        as_slow_as_any.max(SILENCE_LIMIT + LAGS_OF_SILENCE * lag)
+        as_slow_as_any.max(TIMEOUT + self.jitter + LAGS_OF_SILENCE * lag)
     }
 
     /// When to give the attempt up, unless more is heard of its node by then. That may have passed.
@@ -147,7 +160,7 @@ impl Detector {
 }
 
 #[test]
-fn a_silent_node_is_left_soon_and_a_busy_one_late() {
+fn a_silent_node_is_left_after_the_timeout_and_a_busy_one_late() {
     const MS: Duration = Duration::from_millis(1);
     let (detector, began) = (Detector::default(), Instant::now());
     // The age in ms at which an attempt is given up.
@@ -160,8 +173,8 @@ fn a_silent_node_is_left_soon_and_a_busy_one_late() {
     };
     let (well, read, write) = (Health::default(), Purpose::Read, Purpose::Write);
     let busy = Health { busy_until: Some(began + 2000 * MS), ..well };
-    assert_eq!(given_up(read, false, true, well), Some(300));
-    assert_eq!(given_up(read, false, true, Health { lag: 20 * MS, ..well }), Some(500));
+    assert_eq!(given_up(read, false, true, well), Some(900));
+    assert_eq!(given_up(read, false, true, Health { lag: 20 * MS, ..well }), Some(1100));
     assert_eq!(given_up(read, true, true, well), Some(1000));
     assert_eq!(given_up(write, false, false, well), Some(1000));
     assert_eq!(given_up(read, false, false, busy), Some(3000));

@@ -1,7 +1,7 @@
 //! A link's use of [datagrams](crate::datagram), and its falling back on the connection.
 //!
 //! Reads go over the connection until a probe has shown that datagrams get through, so a firewall costs no call any
-//! time. Neither a stall nor a queue sends them back there. A late datagram counts toward the link's silence, and has the
+//! time. Neither a stall nor a queue sends them back there. A datagram that is very late counts toward the link's silence, and has the
 //! server pinged. If only datagrams stop, the probes begin again under the same ticket.
 
 use std::future::poll_fn;
@@ -32,10 +32,12 @@ const READS_BEFORE_TICKET: u8 = 4;
 const REST: Duration = Duration::from_secs(1);
 const REST_IF_BLOCKED: Duration = Duration::from_secs(30);
 
-/// For this long after a server has said that it is crowded, a datagram that it does not answer is no sign of a firewall,
-/// and is no sign of anything before it has the second age. Guesses.
+/// For this long after a server has said that it is crowded, a datagram that it does not answer is no sign of a firewall. A guess.
 const BUSY_COUNTS_FOR: Duration = Duration::from_secs(3);
-const BUSY_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// Until a datagram is this old, a server that is crowded or silent is neither pinged for it nor suspected. At the onset of a
+/// flood a port is silent before it can say that it is crowded, and a whole crowd's pings would keep it so.
+const PATIENCE: Duration = Duration::from_millis(700);
 
 /// A call that has been held gets no early repeat, so it need not be looked at any sooner.
 const CROWDED_TIMEOUT: Duration = Duration::from_millis(100);
@@ -292,7 +294,7 @@ impl Link {
         let late_pong = state.lag.late_pong(Duration::ZERO);
         let is_busy = busy_until.is_some_and(|until| now < until + BUSY_COUNTS_FOR)
             || late_pong.is_some_and(|came| now < came + LATE_PONG_COUNTS_FOR);
-        if is_busy && schedule.age() < BUSY_TIMEOUT {
+        if (is_busy || heard <= Some(last_sent)) && schedule.age() < PATIENCE {
             return Some(Signs::None);
         }
         if heard > Some(last_sent) {

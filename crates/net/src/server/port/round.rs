@@ -211,7 +211,9 @@ impl<F: FastPath> Round<F> {
         while calls < self.intake.room()
             && let Some((packet, verdict)) = backlog.pop(self.now)
         {
-            calls += packet.calls().count().max(1);
+            // Deferring costs little more for a full packet, and a caller that is not told soon sends another.
+            calls +=
+                if let Verdict::Defer(_) = verdict { 1 } else { packet.calls().count().max(1) };
             taken.push((packet, verdict));
         }
         let has_more = !backlog.is_empty();
