@@ -13,7 +13,7 @@ use crate::retry::Purpose;
 /// An attempt is watched from this age on. It is just above the wait bound of a write.
 pub(crate) const FIRST_LOOK: Duration = Duration::from_millis(60);
 
-/// A read is [hedged](crate::hedge) after this much silence, whatever its budget. A crowded node defers a call in less than half of that.
+/// A read is [hedged](crate::hedge) after this much silence, whatever its budget. A crowded node sends a receipt in less than half of that.
 pub(crate) const SHORT_SILENCE: Duration = Duration::from_millis(120);
 
 /// A call goes to any other node, which may take a dial, after this much silence and up to the jitter more. Whatever a client
@@ -47,7 +47,7 @@ pub(crate) struct Health {
     /// For how long it has owed a sign of life.
     pub silence: Duration,
     pub lag: Duration,
-    /// When it last said that it is crowded, or until when it has deferred a read.
+    /// When it last said that it is crowded, or by when it will have answered the reads that it has queued.
     pub busy_until: Option<Instant>,
 }
 
@@ -154,7 +154,8 @@ impl Detector {
         let busy_until = node.busy_until.filter(|_| attempt.purpose == Purpose::Read);
         let waits_since = busy_until.map_or(attempt.began, |until| until.max(attempt.began));
         let unanswered = waits_since + timeout + LAGS_OF_SILENCE * node.lag;
-        let silent = now + self.silence_limit(node.lag, now).saturating_sub(node.silence);
+        let owed_from = node.busy_until.map_or(now, |until| until.max(now));
+        let silent = owed_from + self.silence_limit(node.lag, now).saturating_sub(node.silence);
         if attempt.is_last_resort { unanswered } else { unanswered.min(silent) }
     }
 }

@@ -84,6 +84,7 @@ pub(crate) struct Leg<'a> {
     pub node: NodeId,
     pub peer: &'a Peer,
     pub began: Instant,
+    pub deadline: Instant,
 }
 
 pub(crate) fn is_crowded(peer: &Peer) -> bool {
@@ -104,7 +105,7 @@ impl Client {
         call: &C,
         sent: Option<SentRead>,
     ) -> Result<Heard<C::Reply>, RpcError> {
-        let mut first = pin!(self.send_to(leg.peer, call, sent));
+        let mut first = pin!(self.send_to(leg.peer, call, sent, leg.deadline));
         if !C::METHOD.may_go_by_datagram() || self.overtakes_reads {
             return first.await;
         }
@@ -126,7 +127,9 @@ impl Client {
     async fn hedge<C: Call>(&self, first: Leg<'_>, call: &C) -> Heard<C::Reply> {
         let Some((node, peer)) = self.second_node(first).await else { return pending().await };
         self.count_request();
-        let Ok(heard) = self.send_to(&peer, call, None).await else { return pending().await };
+        let Ok(heard) = self.send_to(&peer, call, None, first.deadline).await else {
+            return pending().await;
+        };
         if !is_crowded(&peer) {
             self.shared.hedges.add(ANSWERS_PER_HEDGE);
         } else if is_crowded(first.peer) {
@@ -150,7 +153,13 @@ impl Client {
             if is_free || (!(is_crowded(&peer) && is_crowded(first.peer)) && hedges.take()) {
                 return Some((node, peer));
             }
-            sleep(LOOK_INTERVAL.max(first.began.elapsed() / 4)).await;
+            let waited = first.began.elapsed();
+            // In a flood a client has many calls that wait for seconds, and their looks would take all of its time.
+            match is_crowded(first.peer) {
+                true if waited >= SHORT_SILENCE => break,
+                true => sleep(2 * waited).await,
+                false => sleep(LOOK_INTERVAL.max(waited / 4)).await,
+            }
         }
         None
     }

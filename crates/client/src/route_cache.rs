@@ -37,13 +37,18 @@ pub(crate) struct Begun {
 
 impl Client {
     /// Sends a read, if its set has a cached route.
-    pub(crate) fn begin_read<C: Call>(&self, group: GroupId, call: &C) -> Option<(Begun, News)> {
+    pub(crate) fn begin_read<C: Call>(
+        &self,
+        group: GroupId,
+        call: &C,
+        deadline: Instant,
+    ) -> Option<(Begun, News)> {
         if self.overtakes_reads || self.shared.backoff.has_failures() {
             return None;
         }
         let began = Instant::now();
         let CachedRoute { direct, node, news, .. } = self.shared.routing.cached(group, began)?;
-        let Some(read) = direct.send(call, self.user.uid, began) else {
+        let Some(read) = direct.send(call, self.user.uid, began, deadline) else {
             self.shared.routing.forget_routes();
             return None;
         };

@@ -68,7 +68,7 @@ impl Client {
         let peer = route.peer.clone();
         let mut first = pin!(self.send_home(&peer, request).fuse());
         self.count_request();
-        let leg = Leg { group, node: route.node, peer: &peer, began: Instant::now() };
+        let leg = Leg { group, node: route.node, peer: &peer, began: Instant::now(), deadline };
         let better_node = || self.until_unresponsive(leg);
         let failure = match retry.wait_for(&peer, &mut first, better_node).await {
             Ok(heard) => return Ok(self.answered(route, &retry, heard)),

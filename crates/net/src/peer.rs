@@ -305,15 +305,17 @@ impl Peer {
         call: &C,
         uid: u32,
     ) -> impl Future<Output = Result<(C::Reply, Option<News>, Bytes), RpcError>> + Send {
-        self.finish_read(call, uid, None)
+        self.finish_read(call, uid, None, None)
     }
 
     /// Like [`Peer::call_cheaply`], for a call that may have been `sent` already, by this server's [`Peer::direct`].
+    /// A crowded server is spared it if the `deadline` is too near.
     pub async fn finish_read<C: Call>(
         &self,
         call: &C,
         uid: u32,
         sent: Option<SentRead>,
+        deadline: Option<Instant>,
     ) -> Result<(C::Reply, Option<News>, Bytes), RpcError> {
         let call = frame(FrameKind::Call, call, Bytes::new())?;
         let way = match &sent {
@@ -323,7 +325,7 @@ impl Peer {
         match &way {
             Some(Way::Datagram(channel)) => {
                 let read = || Outgoing::read(call.method, call.message.clone(), uid);
-                let send = || channel.clone().call(read(), Instant::now());
+                let send = || channel.clone().call(Outgoing { deadline, ..read() }, Instant::now());
                 if let Some(open) = sent.map(|it| it.0).or_else(send)
                     && let Some((answer, news)) = self.link.until_answered(open).await
                 {

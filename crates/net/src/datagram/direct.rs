@@ -34,10 +34,17 @@ impl Direct {
     }
 
     /// Sends a read for the user `uid`, unless the link has to choose its way.
-    pub fn send<C: Call>(self, call: &C, uid: u32, now: Instant) -> Option<SentRead> {
+    pub fn send<C: Call>(
+        self,
+        call: &C,
+        uid: u32,
+        now: Instant,
+        deadline: Instant,
+    ) -> Option<SentRead> {
         assert!(C::METHOD.may_go_by_datagram(), "it may be repeated");
         let read = Outgoing::read(C::METHOD as u8, codec::encode_message(call), uid);
-        self.channel.call(Outgoing { doubts: Some(self.doubts), ..read }, now).map(SentRead)
+        let read = Outgoing { doubts: Some(self.doubts), deadline: Some(deadline), ..read };
+        self.channel.call(read, now).map(SentRead)
     }
 }
 

@@ -171,6 +171,8 @@ pub enum RecordKind {
     Declined = 4,
     /// Its message is a `u16` of milliseconds.
     Deferred = 5,
+    /// Likewise. Only a caller who [takes receipts](super::GetTicket::takes_receipts) is sent one.
+    Queued = 6,
 }
 
 pub struct Record<'a> {
@@ -202,10 +204,10 @@ impl<'a> Record<'a> {
     /// A kind that only a later release knows sends the caller to its connection.
     pub fn answer(self) -> Answer<'a> {
         let Record { id, kind, method: class, message } = self;
-        let outcome = match message {
-            &[low, high] if kind == RecordKind::Deferred as u8 => {
-                Outcome::Deferred(Duration::from_millis(u16::from_le_bytes([low, high]).into()))
-            }
+        let time = |low, high| Duration::from_millis(u16::from_le_bytes([low, high]).into());
+        let outcome = match *message {
+            [low, high] if kind == RecordKind::Deferred as u8 => Outcome::Deferred(time(low, high)),
+            [low, high] if kind == RecordKind::Queued as u8 => Outcome::Queued(time(low, high)),
             _ if kind == RecordKind::Reply as u8 => Outcome::Reply(message),
             _ if kind == RecordKind::Failure as u8 => Outcome::Failure { class, message },
             _ => Outcome::Declined,
@@ -277,4 +279,7 @@ pub enum Outcome<'a> {
     Declined,
     /// The server has had no time for the call. Its user is to send nothing for this long, and then repeat it.
     Deferred(Duration),
+    /// A *receipt*: the call waits in the server's queue, and should be answered within this time. Until then its user is to
+    /// send nothing.
+    Queued(Duration),
 }

@@ -40,8 +40,17 @@ impl Replies {
 
     /// Tells the caller to send that call again after `pause`.
     pub fn defer(&mut self, id: u64, pause: Duration) {
-        let pause_ms = pause.as_millis().try_into().unwrap_or(u16::MAX);
-        self.add(id, RecordKind::Deferred, 0, |bytes| bytes.put_u16_le(pause_ms));
+        self.add_time(id, RecordKind::Deferred, pause);
+    }
+
+    /// Tells the caller that the call is queued, and should be answered `within` that time.
+    pub fn acknowledge(&mut self, id: u64, within: Duration) {
+        self.add_time(id, RecordKind::Queued, within);
+    }
+
+    fn add_time(&mut self, id: u64, kind: RecordKind, time: Duration) {
+        let time_ms = time.as_millis().try_into().unwrap_or(u16::MAX);
+        self.add(id, kind, 0, |bytes| bytes.put_u16_le(time_ms));
     }
 
     fn add(&mut self, id: u64, kind: RecordKind, class: u8, write: impl FnOnce(&mut Vec<u8>)) {

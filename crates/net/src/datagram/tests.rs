@@ -26,7 +26,7 @@ tidewater_formats::pin!(Wire: |samples| {
     NEWS.write(&mut news);
     assert_eq!(news.len(), NEWS_BYTES);
     samples.bytes("news in a datagram", news);
-    for kind in [RecordKind::Call, RecordKind::Reply, RecordKind::Failure, RecordKind::Declined, RecordKind::Deferred] {
+    for kind in [RecordKind::Call, RecordKind::Reply, RecordKind::Failure, RecordKind::Declined, RecordKind::Deferred, RecordKind::Queued] {
         samples.bytes(&format!("record of kind {}", kind as u8), Record::head(1, kind, 2, 3));
     }
     for kind in [PacketKind::Call, PacketKind::Reply] {
@@ -83,7 +83,7 @@ impl Pair {
         let env = Env::new(Arc::new(Offline));
         let tickets = Tickets::new(&env);
         let grant = tickets
-            .issue(&Role::Host, origin(CLIENT, credential_expires), 1, Line::default())
+            .issue(&Role::Host, origin(CLIENT, credential_expires), 1, Line::default(), true)
             .unwrap();
         let session = Session::new(&env, Ticket::new(&env, grant, origin(SERVER, None)));
         Pair { env, tickets, session }
@@ -231,7 +231,7 @@ async fn revoking_either_end_takes_effect_at_once() {
 async fn one_user_cannot_take_all_tickets_nor_all_users_those_of_nodes() {
     let Pair { tickets, .. } = Pair::new(None);
     let user = |uid| Role::User(User { uid, ..User::ROOT });
-    let issue = |role: Role| tickets.issue(&role, origin(CLIENT, None), 1, Line::default());
+    let issue = |role: Role| tickets.issue(&role, origin(CLIENT, None), 1, Line::default(), true);
     let take_all = |uid| std::iter::from_fn(|| issue(user(uid))).count();
     assert_eq!([1, 2, 3].map(take_all), [MAX_TICKETS / 2, MAX_TICKETS / 2 - 1, 0]);
     assert!(issue(Role::Meta(NodeId(1))).is_some());
@@ -242,7 +242,7 @@ async fn one_user_cannot_take_all_tickets_nor_all_users_those_of_nodes() {
 #[tokio::test(start_paused = true)]
 async fn clients_that_have_hung_up_leave_their_tickets_to_others() {
     let (Pair { tickets, .. }, line) = (Pair::new(None), Line::default());
-    let issue = || tickets.issue(&Role::Host, origin(CLIENT, None), 1, line.clone());
+    let issue = || tickets.issue(&Role::Host, origin(CLIENT, None), 1, line.clone(), true);
     let taken = std::iter::from_fn(issue).count();
     line.handle_end(&std::io::ErrorKind::ConnectionReset.into());
     tokio::time::sleep(LIFETIME / 30).await;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tidewater_buffers::prefetch;
+use tidewater_protocol::codec::Added;
 use tidewater_protocol::{HashMap, Role, Serial, call};
 use tokio::time::{Instant, sleep};
 
@@ -30,6 +31,9 @@ pub(super) const MAX_TICKETS: usize = 1 << 17;
 pub struct GetTicket {
     /// If the server listens on another port, a proxy is in between, which datagrams must not go around.
     pub dialed_port: u16,
+    /// Whether the caller knows [`Outcome::Queued`](super::Outcome::Queued). One of release 0.3.0 does not.
+    #[serde(default, with = "Added::<970>")]
+    pub takes_receipts: bool,
 }
 call!(GetTicket => Option<Grant>);
 
@@ -75,6 +79,7 @@ struct Holder {
     machine: IpAddr,
     expires: Instant,
     line: Line,
+    takes_receipts: bool,
     calls: Mutex<ReplayWindow>,
     call_ids: Mutex<ReplayWindow>,
     replies: AtomicU64,
@@ -114,11 +119,11 @@ impl Tickets {
         port_for: impl Fn(&Role) -> Option<u16> + Send + Sync + 'static,
     ) {
         let traffic = router.traffic();
-        router.on(self, move |tickets, context, GetTicket { dialed_port }| {
+        router.on(self, move |tickets, context, GetTicket { dialed_port, takes_receipts }| {
             let direct = context.line.origin().filter(|origin| origin.own_port == dialed_port);
             let way = direct.zip(port_for(&context.role));
             let grant = way.and_then(|(origin, port)| {
-                tickets.issue(&context.role, origin, port, context.line.clone())
+                tickets.issue(&context.role, origin, port, context.line.clone(), takes_receipts)
             });
             traffic.set_tickets(tickets.table.read().by_id.len());
             std::future::ready(Ok(grant))
@@ -131,6 +136,7 @@ impl Tickets {
         origin: Origin,
         port: u16,
         line: Line,
+        takes_receipts: bool,
     ) -> Option<Grant> {
         let (now, id) = (Instant::now(), self.env.random());
         let expires = origin.expires.map_or(now + LIFETIME, |end| end.min(now + LIFETIME));
@@ -143,6 +149,7 @@ impl Tickets {
             machine: machine_of(origin.address.ip()),
             expires,
             line,
+            takes_receipts,
             calls: Mutex::default(),
             call_ids: Mutex::default(),
             replies: AtomicU64::new(0),
@@ -237,6 +244,10 @@ impl Caller {
     /// The id of its ticket.
     pub fn ticket(&self) -> u64 {
         self.0.id
+    }
+
+    pub(crate) fn takes_receipts(&self) -> bool {
+        self.0.takes_receipts
     }
 
     pub(crate) fn prefetch(&self) {

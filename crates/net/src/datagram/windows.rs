@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// A packet that is lost, or has only slow calls, holds up the next for this long. It is well above the time that a
-/// server lets a packet queue.
+/// server lets a packet queue without a receipt.
 const MAX_HOLD: Duration = Duration::from_millis(250);
 
 /// A window that has not been used for this long is forgotten. A guess.
@@ -25,6 +25,16 @@ struct Window {
     opens_at: Instant,
     /// Whether the server has named that time, so that no answer brings it forward.
     is_deferred: bool,
+    /// A call of the packet that waits in the server's queue. Its answer opens the window, even if its caller has left.
+    queued_call: Option<u64>,
+    /// How long the server has said that the last packet may wait there.
+    queueing: Duration,
+}
+
+impl Window {
+    fn new(uid: u32, opens_at: Instant) -> Window {
+        Window { uid, opens_at, is_deferred: false, queued_call: None, queueing: Duration::ZERO }
+    }
 }
 
 impl Windows {
@@ -42,27 +52,53 @@ impl Windows {
         let Some(window) = self.0.iter_mut().find(|it| it.uid == uid) else { return true };
         let is_open = window.opens_at <= now;
         if is_open {
-            *window = Window { uid, opens_at: now + MAX_HOLD, is_deferred: false };
+            *window = Window::new(uid, now + MAX_HOLD);
         }
         is_open
     }
 
+    /// How long the user's next packet may have to wait at the server.
+    pub fn queueing(&self, uid: u32) -> Duration {
+        self.0.iter().find(|it| it.uid == uid).map_or(Duration::ZERO, |it| it.queueing)
+    }
+
+    /// The user whose window the answer to the call `id` opens.
+    pub fn user_behind(&self, id: u64) -> Option<u32> {
+        self.0.iter().find(|it| it.queued_call == Some(id)).map(|it| it.uid)
+    }
+
+    /// By when the server should have answered all that it has queued.
+    pub fn queued_until(&self) -> Option<Instant> {
+        self.0.iter().filter(|it| it.queued_call.is_some()).map(|it| it.opens_at).max()
+    }
+
     pub fn handle_answer(&mut self, uid: u32, is_crowded: bool, now: Instant) {
+        let queueing = self.queueing(uid);
         self.0.retain(|it| it.uid != uid || (it.is_deferred && it.opens_at > now));
-        if is_crowded {
-            self.narrow(uid, now);
+        if is_crowded && self.opens_at(uid).is_none() {
+            self.set(Window { queueing, ..Window::new(uid, now) });
         }
     }
 
     pub fn handle_deferral(&mut self, uid: u32, until: Instant) {
-        self.0.retain(|it| it.uid != uid);
-        self.0.push(Window { uid, opens_at: until, is_deferred: true });
+        self.set(Window { is_deferred: true, ..Window::new(uid, until) });
+    }
+
+    /// The call `id` should be answered `within` that time.
+    pub fn handle_receipt(&mut self, uid: u32, id: u64, within: Duration, now: Instant) {
+        let window = Window::new(uid, now + within);
+        self.set(Window { queued_call: Some(id), queueing: within, ..window });
+    }
+
+    fn set(&mut self, window: Window) {
+        self.0.retain(|it| it.uid != window.uid);
+        self.0.push(window);
     }
 
     pub fn narrow(&mut self, uid: u32, now: Instant) {
         self.0.retain(|it| now < it.opens_at + MEMORY);
         if self.opens_at(uid).is_none() {
-            self.0.push(Window { uid, opens_at: now, is_deferred: false });
+            self.0.push(Window::new(uid, now));
         }
     }
 }
@@ -88,6 +124,18 @@ mod tests {
         assert_eq!(packets(&mut windows, now + MAX_HOLD), [1, 3]);
         windows.handle_answer(1, false, now + MAX_HOLD);
         assert!(windows.are_all_wide());
+    }
+
+    #[test]
+    fn a_receipt_closes_the_window_until_the_answer_comes_or_is_overdue() {
+        let (mut windows, now) = (Windows::default(), Instant::now());
+        windows.handle_receipt(1, 7, 900 * MS, now);
+        assert_eq!([899, 900].map(|ms| packets(&mut windows, now + ms * MS)), [[0, 3], [1, 3]]);
+        windows.handle_receipt(1, 8, 2000 * MS, now);
+        assert_eq!([7, 8].map(|id| windows.user_behind(id)), [None, Some(1)]);
+        windows.handle_answer(1, true, now);
+        assert_eq!((windows.queued_until(), windows.queueing(1)), (None, 2000 * MS));
+        assert_eq!(packets(&mut windows, now), [1, 3]);
     }
 
     #[test]

@@ -175,7 +175,8 @@ impl Link {
         // Only a connection tells which port was dialed, so without one the first call just makes it.
         for _ in 0..2 {
             let server = origin();
-            let call = GetTicket { dialed_port: server.map_or(0, |server| server.address.port()) };
+            let dialed_port = server.map_or(0, |server| server.address.port());
+            let call = GetTicket { dialed_port, takes_receipts: true };
             let (id, answer) = self.call(frame(FrameKind::Call, &call, Default::default())?)?;
             let answer = timeout(SILENCE, answer).await.inspect_err(|_| self.abandon(id));
             let answer = answer.ok().and_then(Result::ok).ok_or(RpcError::Lost)??;
@@ -241,6 +242,10 @@ impl Link {
                 Some(Event::Held) => continue,
                 Some(Event::Sent(sent)) => {
                     (schedule, last_sent) = (Schedule::new(open.timeout.max(CROWDED_TIMEOUT)), sent)
+                }
+                None if let Some(due) = open.due().filter(|&due| due > Instant::now()) => {
+                    timer.as_mut().reset(due);
+                    continue;
                 }
                 None => {
                     let signs = self.signs_of_life(&open.channel, &schedule, last_sent)?;

@@ -61,6 +61,7 @@ impl PortCaller {
                     _ if answer.id != id => {}
                     Outcome::Reply(message) => result = Some(Ok(decode(message))),
                     Outcome::Failure { message, .. } => result = Some(Err(decode(message))),
+                    Outcome::Queued(_) => {}
                     Outcome::Deferred(_) => result = Some(Err(RpcError::Busy)),
                     Outcome::Declined => result = Some(Err(RpcError::Unreachable)),
                 });

@@ -5,7 +5,7 @@
 //! for their round.
 //!
 //! A `round` takes packets in and puts packets out, and is the same on a real `thread` and in a simulator's `task`.
-//! `intake` says when to receive, `backlog` whose turn it is and what to shed, `held` keeps batches until they are confirmed, `outgoing` gathers replies, and `peers` calls the ports of
+//! `intake` says when to receive, `backlog` whose turn it is and how long that will take, `held` keeps batches until they are confirmed, `outgoing` gathers replies, and `peers` calls the ports of
 //! other nodes. See journal/read-port.md.
 
 mod backlog;

@@ -85,9 +85,10 @@ impl PeerPorts {
             let Some(Access { session, .. }) = access else { continue };
             let opened = session.open(packet, |answer| match answer.outcome {
                 Outcome::Reply(message) => fast_path.handle_peer_reply(node, answer.id, message),
-                Outcome::Failure { .. } | Outcome::Declined | Outcome::Deferred(_) => {
-                    fast_path.handle_peer_failure(node)
-                }
+                Outcome::Failure { .. }
+                | Outcome::Declined
+                | Outcome::Deferred(_)
+                | Outcome::Queued(_) => fast_path.handle_peer_failure(node),
             });
             match opened {
                 Opened::Heard(_) => port.unanswered_since = None,

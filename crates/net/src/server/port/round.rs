@@ -12,7 +12,7 @@ use tidewater_protocol::{Method, PrimaryEpoch, RpcError, Serial};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::backlog::Verdict;
+use super::backlog::{CROWDED_WAIT, Delay, Owner};
 use super::handover::{are_handlers_full, hand_over};
 use super::held::{Batch, HeldBatches};
 use super::intake::{Intake, REPLY_BYTES_PER_CALL};
@@ -37,6 +37,10 @@ const MAX_ROUND_CALLS: usize = 512;
 
 /// Further calls wait in their handlers, where each user has a budget. This is over 100 ms of a crowd's calls to one thread.
 const MAX_WAITING_CALLS: usize = 8192;
+
+/// No packet leaves the backlog while a thread has begun this many calls. Those who wait for slow peers wait there instead, where
+/// they cost nothing and users take turns. It is 2 ms of the most that a thread can serve.
+const MAX_BEGUN_CALLS: usize = 1024;
 
 /// The memory of this many held calls is asked for at once. More would push each other out of the nearest cache. A guess.
 const PREFETCHED_CALLS: usize = 16;
@@ -75,11 +79,10 @@ pub struct Round<F: FastPath> {
     waiting: Vec<Waiting<F::Call>>,
     /// Those that have begun to wait in this round.
     arrivals: Vec<Waiting<F::Call>>,
-    /// Whether packets go to the backlog, and those that are about to.
+    /// Whether packets go to the backlog.
     is_sorting: bool,
-    sorted: Vec<Queued>,
     /// While they do, the work that users' calls have taken beyond that of a lookup each.
-    charges: Vec<(u32, u64)>,
+    charges: Vec<(Owner, u64)>,
     revoked: watch::Receiver<BTreeSet<Serial>>,
     /// The last reading of the clock.
     now: Instant,
@@ -91,7 +94,6 @@ pub struct Round<F: FastPath> {
 /// A packet in the backlog.
 pub struct Queued {
     to: ReplyTo,
-    came: Instant,
     records: Vec<u8>,
 }
 
@@ -99,6 +101,14 @@ impl Queued {
     fn calls(&self) -> Calls<'_> {
         Calls { uid: self.to.share, records: &self.records }
     }
+}
+
+fn owner_of(to: &ReplyTo) -> Owner {
+    Owner { uid: to.share, takes_receipts: to.caller.takes_receipts() }
+}
+
+fn is_write(call: &CallRef) -> bool {
+    call.method == Method::Mutate as u8
 }
 
 struct Waiting<C> {
@@ -130,7 +140,6 @@ impl<F: FastPath> Round<F> {
             waiting,
             arrivals,
             is_sorting: false,
-            sorted: Vec::new(),
             charges: Vec::new(),
             now,
             answered,
@@ -149,11 +158,12 @@ impl<F: FastPath> Round<F> {
         self.take_batch(Side::Nodes, &mut receive);
         self.outgoing.send(&*self.nodes);
 
-        let mut has_backlog = false;
+        let (mut has_backlog, mut has_queued) = (false, false);
         if self.intake.gathers_until(now).is_none() {
             has_backlog = self.take_calls(&mut receive);
+            has_queued = self.is_sorting && self.take_from_backlog();
             self.held.close(self.now, || self.fast_path.begin_batch());
-            self.intake.end_round(now, has_backlog);
+            self.intake.end_round(now, has_backlog || has_queued);
         }
 
         // The peers work on the new batch's calls while the earlier batch is answered.
@@ -168,6 +178,7 @@ impl<F: FastPath> Round<F> {
         self.fast_path.end_round();
         self.waiting.append(&mut self.arrivals);
         self.outgoing.send(&*self.shared.clients);
+        has_backlog |= has_queued && self.begun_calls() < MAX_BEGUN_CALLS;
 
         self.counts.rounds = 1;
         self.shared.router.traffic.count(&mut self.answered);
@@ -180,12 +191,12 @@ impl<F: FastPath> Round<F> {
         Rest { until, wakes_for_clients: gathering.is_none(), has_backlog }
     }
 
-    /// Begins a round's worth of clients' calls, and says whether any are left.
+    /// Begins or sorts a round's worth of clients' calls, and says whether any are left.
     fn take_calls(&mut self, receive: &mut impl FnMut(Side, Take) -> usize) -> bool {
         self.is_sorting =
             self.intake.should_sort(self.now) || !self.shared.backlog.lock().is_empty();
         let mut packets = 0;
-        let has_more = loop {
+        loop {
             let batch = self.take_batch(Side::Clients, receive);
             packets += batch;
             let has_enough = match self.is_sorting {
@@ -195,46 +206,31 @@ impl<F: FastPath> Round<F> {
             if batch < FULL_BATCH_PACKETS || has_enough {
                 break batch >= FULL_BATCH_PACKETS;
             }
-        };
-        (self.is_sorting && self.take_from_backlog()) || has_more
+        }
     }
 
-    /// The same, for calls that have been sorted.
+    /// Begins a round's worth of the calls that have been sorted, and says whether any are left.
     fn take_from_backlog(&mut self) -> bool {
         let mut backlog = self.shared.backlog.lock();
-        self.sorted.drain(..).for_each(|packet| {
-            backlog.push(packet.to.share, packet.came, packet.calls().count() as u32, packet)
-        });
-        self.charges.drain(..).for_each(|(uid, work)| backlog.charge(uid, work));
-        let (mut taken, mut calls) = (Vec::new(), self.intake.calls_in_round());
-        self.now = Instant::now();
-        while calls < self.intake.room()
-            && let Some((packet, verdict)) = backlog.pop(self.now)
+        self.charges.drain(..).for_each(|(owner, work)| backlog.charge(owner, work));
+        let room = self.intake.room().saturating_sub(self.intake.calls_in_round());
+        let room = room.min(MAX_BEGUN_CALLS.saturating_sub(self.begun_calls()));
+        let (mut taken, mut calls) = (Vec::new(), 0);
+        while calls < room
+            && let Some((came, count, packet)) = backlog.pop()
         {
-            // Deferring costs little more for a full packet, and a caller that is not told soon sends another.
-            calls +=
-                if let Verdict::Defer(_) = verdict { 1 } else { packet.calls().count().max(1) };
-            taken.push((packet, verdict));
+            calls += count.max(1) as usize;
+            taken.push((came, packet));
         }
         let has_more = !backlog.is_empty();
         drop(backlog);
         // Another thread may have received some of them since this one last looked at the present.
+        self.now = Instant::now();
         self.tell_time();
-        for (packet, verdict) in taken {
-            match verdict {
-                _ if self.shared.tickets.is_revoked(&packet.to.caller) => {}
-                Verdict::Serve { is_crowded } => {
-                    let to = ReplyTo { is_crowded, ..packet.to.clone() };
-                    self.admit(to, packet.calls(), packet.came);
-                }
-                Verdict::Defer(pause) => {
-                    self.intake.handle_deferral(self.now + pause);
-                    for call in packet.calls() {
-                        self.outgoing.replies.defer(call.id, pause);
-                        self.counts.deferred += 1;
-                    }
-                    self.outgoing.seal(&packet.to);
-                }
+        for (came, packet) in taken {
+            if !self.shared.tickets.is_revoked(&packet.to.caller) {
+                let is_crowded = self.now - came >= CROWDED_WAIT;
+                self.admit(ReplyTo { is_crowded, ..packet.to.clone() }, packet.calls(), came);
             }
         }
         has_more
@@ -304,10 +300,26 @@ impl<F: FastPath> Round<F> {
     fn handle_client_packet(&mut self, packet: &mut [u8], source: Source) {
         let Some((to, calls)) = self.open(packet, source) else { return };
         self.is_sorting |= self.intake.calls_in_round() >= MAX_ROUND_CALLS;
-        if !self.is_sorting {
+        // Writes take their turns at their own gate, and would outlive their requests in a long line.
+        if !self.is_sorting || calls.clone().all(|call| is_write(&call)) {
             return self.admit(to, calls, self.now);
         }
-        self.sorted.push(Queued { to, came: self.now, records: calls.records.to_vec() });
+        let (owner, count) = (owner_of(&to), calls.clone().count() as u32);
+        let packet = || Queued { to: to.clone(), records: calls.records.to_vec() };
+        let Some(delay) = self.shared.backlog.lock().push(owner, self.now, count, packet) else {
+            return;
+        };
+        for call in calls {
+            match delay {
+                Delay::Queued(within) => self.outgoing.replies.acknowledge(call.id, within),
+                Delay::Deferred(pause) => {
+                    self.intake.handle_deferral(self.now + pause);
+                    self.outgoing.replies.defer(call.id, pause);
+                }
+            }
+        }
+        self.counts.deferred += u64::from(count);
+        self.outgoing.seal(&ReplyTo { is_crowded: true, ..to });
     }
 
     /// Holds a packet whose turn has come, or else serves it now.
@@ -325,7 +337,11 @@ impl<F: FastPath> Round<F> {
     }
 
     fn has_room(&self) -> bool {
-        self.held.calls() + self.waiting.len() + self.arrivals.len() < MAX_WAITING_CALLS
+        self.begun_calls() < MAX_WAITING_CALLS
+    }
+
+    fn begun_calls(&self) -> usize {
+        self.held.calls() + self.waiting.len() + self.arrivals.len()
     }
 
     /// Serves the batches that are ready. Says whether it has stopped early, so that the peers do not wait long.
@@ -371,7 +387,7 @@ impl<F: FastPath> Round<F> {
         batch: Option<&Batch<F::Batch>>,
     ) {
         for call in calls {
-            if call.method == Method::Mutate as u8 && self.shared.router.write_rounds.is_some() {
+            if is_write(&call) && self.shared.router.write_rounds.is_some() {
                 match super::writes::take(&self.shared, to, call, arrived) {
                     Ok(()) => self.counts.writes += 1,
                     Err(failure) => self.outgoing.replies.fail(call.id, &failure),
@@ -512,7 +528,7 @@ impl<F: FastPath> Round<F> {
 
     fn charge(&mut self, to: &ReplyTo, work: usize) {
         if work > 0 && self.is_sorting {
-            self.charges.push((to.share, work as u64));
+            self.charges.push((owner_of(to), work as u64));
         }
     }
 
