@@ -52,7 +52,7 @@ impl Windows {
         let Some(window) = self.0.iter_mut().find(|it| it.uid == uid) else { return true };
         let is_open = window.opens_at <= now;
         if is_open {
-            *window = Window::new(uid, now + MAX_HOLD);
+            *window = Window::new(uid, now + MAX_HOLD * crate::knob!("X_HOLD", 1) as u32);
         }
         is_open
     }

@@ -112,7 +112,8 @@ impl<P> Backlog<P> {
         let new =
             || Line { turn: self.turns.add(owner, self.turns.work), packets: VecDeque::new() };
         self.lines.entry(owner).or_insert_with(new).packets.push_back((now, calls, packet()));
-        (wait >= LONG_WAIT).then(|| Delay::Queued(2 * wait + RECEIPT_SLACK))
+        (wait >= Duration::from_millis(crate::knob!("X_RECEIPT", 50)))
+            .then(|| Delay::Queued(2 * wait + RECEIPT_SLACK))
     }
 
     /// A call of that owner has taken this much more `work` than a lookup.

@@ -96,7 +96,7 @@ impl Intake {
 
     /// How many calls this round may take.
     pub fn room(&self) -> usize {
-        if self.behind_since.is_some() { ROUND_CALLS / 2 } else { ROUND_CALLS }
+        if self.behind_since.is_some() { crate::knob!("X_ROUND", 96) as usize } else { ROUND_CALLS }
     }
 
     pub fn calls_in_round(&self) -> usize {
