@@ -1,10 +1,10 @@
 //! More calls than a node has time for.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use tidewater_client::{Client, Error};
 use tidewater_protocol::planted::Bug;
@@ -72,6 +72,48 @@ fn a_flood_of_reads_keeps_to_datagrams_and_spares_another_user_of_the_same_clien
         let again = after.answered - before.answered - (CALLS + waits.len()) as u64;
         assert!(again < CALLS as u64 / 10, "{again} were answered twice");
         assert!((1..CALLS as u64).contains(&after.deferred), "{after:?}");
+    });
+}
+
+/// Quiet clients offer a node three times its capacity for so many seconds. Returns the percentage of that capacity which it
+/// served in each second, and how many calls failed.
+async fn flood_of_a_crowd(node: &Machine, clients: &[Client], seconds: u32) -> (Vec<u32>, usize) {
+    node.set_time_per_datagram_byte(Duration::from_micros(8));
+    let began = Instant::now();
+    join_all(clients[..40].iter().map(|it| it.stat("/file"))).await;
+    let per_call = began.elapsed() / 40;
+    let capacity = Duration::from_secs(1).div_duration_f32(per_call) as u32;
+    let (began, served) = (Instant::now(), RefCell::new(Vec::new()));
+    let calls = (0..3 * capacity * seconds).map(async |number| {
+        sleep(number * per_call / 3).await;
+        clients[number as usize % clients.len()].stat("/file").await?;
+        let (second, mut served) = (began.elapsed().as_secs() as usize, served.borrow_mut());
+        let len = served.len().max(second + 1);
+        served.resize(len, 0);
+        served[second] += 1;
+        Ok::<_, Error>(())
+    });
+    let failed = FuturesUnordered::from_iter(calls).filter(|it| ready(it.is_err())).count().await;
+    let percents = Vec::from_iter(served.take().into_iter().map(|it| 100 * it / capacity));
+    println!("of {capacity} a second: {percents:?}, and {failed} failed");
+    (percents, failed)
+}
+
+#[test]
+fn a_crowd_is_served_at_the_full_rate_from_the_second_second_of_a_flood() {
+    check(600, async |_, node, clients| {
+        let (percents, failed) = flood_of_a_crowd(node, clients, 6).await;
+        assert!(failed == 0 && percents[1..percents.len() - 1].iter().all(|&it| it >= 80));
+    });
+}
+
+/// The calls that have waited longest in their clients would time out in the node's queue.
+#[test]
+fn a_flood_that_outlasts_its_timeout_is_still_served_at_the_full_rate() {
+    check(300, async |_, node, clients| {
+        let clients = Vec::from_iter(clients.iter().map(|it| it.with_timeout(3000 * MS)));
+        let (percents, failed) = flood_of_a_crowd(node, &clients, 12).await;
+        assert!(failed > 0 && percents[1..12].iter().all(|&it| it >= 80));
     });
 }
 
