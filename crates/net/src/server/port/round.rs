@@ -12,7 +12,7 @@ use tidewater_protocol::{Method, PrimaryEpoch, RpcError, Serial};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::backlog::{CROWDED_WAIT, Delay, Owner};
+use super::backlog::{CROWDED_WAIT, Delay, Label, Owner};
 use super::handover::{are_handlers_full, hand_over};
 use super::held::{Batch, HeldBatches};
 use super::intake::{Intake, REPLY_BYTES_PER_CALL};
@@ -309,8 +309,10 @@ impl<F: FastPath> Round<F> {
             return self.admit(to, calls, self.now);
         }
         let (owner, count) = (owner_of(&to), calls.clone().count() as u32);
+        let first_call = calls.clone().next().map_or(0, |call| call.id);
+        let label = Label { ticket: to.caller.ticket(), first_call, calls: count };
         let packet = || Queued { to: to.clone(), records: calls.records.to_vec() };
-        let Some(delay) = self.shared.backlog.lock().push(owner, self.now, count, packet) else {
+        let Some(delay) = self.shared.backlog.lock().push(owner, self.now, label, packet) else {
             return;
         };
         for call in calls {
