@@ -25,8 +25,9 @@ struct Window {
     opens_at: Instant,
     /// Whether the server has named that time, so that no answer brings it forward.
     is_deferred: bool,
-    /// A call of the packet that waits in the server's queue. Its answer opens the window, even if its caller has left.
-    queued_call: Option<u64>,
+    /// A call of the packet that waits in the server's queue, and when it is due. Its answer opens the window, even if its
+    /// caller has left.
+    queued_call: Option<(u64, Instant)>,
     /// How long the server has said that the last packet may wait there.
     queueing: Duration,
 }
@@ -64,12 +65,15 @@ impl Windows {
 
     /// The user whose window the answer to the call `id` opens.
     pub fn user_behind(&self, id: u64) -> Option<u32> {
-        self.0.iter().find(|it| it.queued_call == Some(id)).map(|it| it.uid)
+        self.0
+            .iter()
+            .find(|it| it.queued_call.is_some_and(|(queued, _)| queued == id))
+            .map(|it| it.uid)
     }
 
     /// By when the server should have answered all that it has queued.
     pub fn queued_until(&self) -> Option<Instant> {
-        self.0.iter().filter(|it| it.queued_call.is_some()).map(|it| it.opens_at).max()
+        self.0.iter().filter_map(|it| Some(it.queued_call?.1)).max()
     }
 
     pub fn handle_answer(&mut self, uid: u32, is_crowded: bool, now: Instant) {
@@ -84,10 +88,10 @@ impl Windows {
         self.set(Window { is_deferred: true, ..Window::new(uid, until) });
     }
 
-    /// The call `id` should be answered `within` that time.
+    /// The call `id` should be answered `within` that time. If it is not, its repeat gets another receipt before the window opens.
     pub fn handle_receipt(&mut self, uid: u32, id: u64, within: Duration, now: Instant) {
-        let window = Window::new(uid, now + within);
-        self.set(Window { queued_call: Some(id), queueing: within, ..window });
+        let window = Window::new(uid, now + within + MAX_HOLD * crate::knob!("X_HOLD", 1) as u32);
+        self.set(Window { queued_call: Some((id, now + within)), queueing: within, ..window });
     }
 
     fn set(&mut self, window: Window) {
@@ -130,7 +134,8 @@ mod tests {
     fn a_receipt_closes_the_window_until_the_answer_comes_or_is_overdue() {
         let (mut windows, now) = (Windows::default(), Instant::now());
         windows.handle_receipt(1, 7, 900 * MS, now);
-        assert_eq!([899, 900].map(|ms| packets(&mut windows, now + ms * MS)), [[0, 3], [1, 3]]);
+        let open = [899, 900].map(|ms| packets(&mut windows, now + ms * MS + MAX_HOLD));
+        assert_eq!(open, [[0, 3], [1, 3]]);
         windows.handle_receipt(1, 8, 2000 * MS, now);
         assert_eq!([7, 8].map(|id| windows.user_behind(id)), [None, Some(1)]);
         windows.handle_answer(1, true, now);

@@ -243,9 +243,14 @@ impl Link {
                 Some(Event::Sent(sent)) => {
                     (schedule, last_sent) = (Schedule::new(open.timeout.max(CROWDED_TIMEOUT)), sent)
                 }
-                None if let Some(due) = open.due().filter(|&due| due > Instant::now()) => {
-                    timer.as_mut().reset(due);
-                    continue;
+                None if let Some(due) = open.due() => {
+                    if due > Instant::now() {
+                        timer.as_mut().reset(due);
+                        continue;
+                    }
+                    // Either the answer is lost, or the server sends another receipt.
+                    open.repeat(false);
+                    last_sent = Instant::now();
                 }
                 None => {
                     let signs = self.signs_of_life(&open.channel, &schedule, last_sent)?;

@@ -7,7 +7,7 @@
 //! line is long its caller gets a receipt at once, and sends nothing more until the answer. So a crowd is a closed loop with one
 //! packet for each client, and the longer the line, the more calls share a packet. See journal/receipts.md.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_protocol::HashMap;
@@ -42,27 +42,29 @@ pub struct Owner {
     pub takes_receipts: bool,
 }
 
-/// What a packet has in common with its repeats.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Label {
-    pub ticket: u64,
-    pub first_call: u64,
-    pub calls: u32,
-}
+/// The ticket and the user of a packet, and the lowest id of its calls.
+type Label = (u64, u32, u64);
 
 pub struct Backlog<P> {
     /// None is empty.
     lines: HashMap<Owner, Line<P>>,
-    /// Of all that are in a line. At the onset of a flood a crowd repeats its first packets, which must not be served twice.
-    labels: BTreeSet<Label>,
+    /// The highest id in each packet that is in a line. A crowd repeats calls that are only queued, and to queue those again
+    /// would lengthen the line, which would have more of them repeated.
+    last_ids: BTreeMap<Label, u64>,
     turns: Turns,
     returns: Returns,
 }
 
 struct Line<P> {
     turn: Turn,
-    /// With when each came.
-    packets: VecDeque<(Instant, Label, P)>,
+    packets: VecDeque<Entry<P>>,
+}
+
+pub struct Entry<P> {
+    pub came: Instant,
+    pub calls: u32,
+    pub packet: P,
+    label: Label,
 }
 
 /// The work that a line will have had when its turn comes, and a serial number to break ties.
@@ -95,8 +97,8 @@ pub enum Delay {
 
 impl<P> Default for Backlog<P> {
     fn default() -> Backlog<P> {
-        let (lines, labels, turns) = Default::default();
-        Backlog { lines, labels, turns, returns: Returns::new(LONG_WAIT..=MAX_PAUSE) }
+        let (lines, last_ids, turns) = Default::default();
+        Backlog { lines, last_ids, turns, returns: Returns::new(LONG_WAIT..=MAX_PAUSE) }
     }
 }
 
@@ -105,27 +107,38 @@ impl<P> Backlog<P> {
         self.lines.is_empty()
     }
 
-    /// Takes in a packet that has just come. It is made only if it joins its line.
+    /// Takes in a packet that has just come, with the calls `ids`. It is made only if it joins its line.
     pub fn push(
         &mut self,
         owner: Owner,
+        ticket: u64,
+        ids: &[u64],
         now: Instant,
-        label: Label,
         packet: impl FnOnce() -> P,
     ) -> Option<Delay> {
+        let (&first, &last, calls) = (ids.iter().min()?, ids.iter().max()?, ids.len() as u32);
         let packets = self.lines.get(&owner).map(|it| &it.packets);
         let is_full = packets.map_or(1, VecDeque::len) * self.lines.len() >= MAX_PACKETS;
-        let wait = packets.and_then(VecDeque::front).map_or(Duration::ZERO, |it| now - it.0);
+        let wait = packets.and_then(VecDeque::front).map_or(Duration::ZERO, |it| now - it.came);
         if is_full || (wait >= LONG_WAIT && !owner.takes_receipts) {
-            return Some(Delay::Deferred(self.book_return(owner.uid, label.calls, now)));
+            return Some(Delay::Deferred(self.book_return(owner.uid, calls, now)));
         }
-        if self.labels.insert(label) {
+        if !ids.iter().all(|&id| self.has((ticket, owner.uid, id))) {
+            let label = (ticket, owner.uid, first);
+            self.last_ids.insert(label, last);
+            let entry = Entry { came: now, calls, packet: packet(), label };
             let new =
                 || Line { turn: self.turns.add(owner, self.turns.work), packets: VecDeque::new() };
-            self.lines.entry(owner).or_insert_with(new).packets.push_back((now, label, packet()));
+            self.lines.entry(owner).or_insert_with(new).packets.push_back(entry);
         }
         (wait >= Duration::from_millis(crate::knob!("X_RECEIPT", 50)))
             .then(|| Delay::Queued(2 * wait + RECEIPT_SLACK))
+    }
+
+    /// Whether the call lies among those of a queued packet. One that is not really in it is repeated once its receipt runs out.
+    fn has(&self, (ticket, uid, id): Label) -> bool {
+        let mut earlier = self.last_ids.range((ticket, uid, 0)..=(ticket, uid, id));
+        earlier.next_back().is_some_and(|(_, &last)| id <= last)
     }
 
     /// A call of that owner has taken this much more `work` than a lookup.
@@ -136,18 +149,18 @@ impl<P> Backlog<P> {
         }
     }
 
-    /// The next packet to serve, with when it came and how many calls it has.
-    pub fn pop(&mut self) -> Option<(Instant, u32, P)> {
+    /// The next packet to serve.
+    pub fn pop(&mut self) -> Option<Entry<P>> {
         let ((work, _), owner) = self.turns.owners.pop_first()?;
         self.turns.work = work;
         let line = self.lines.get_mut(&owner).expect("each turn is a line's");
-        let (came, label, packet) = line.packets.pop_front().expect("no line is empty");
+        let entry = line.packets.pop_front().expect("no line is empty");
         match line.packets.is_empty() {
             true => drop(self.lines.remove(&owner)),
-            false => line.turn = self.turns.add(owner, work + u64::from(label.calls.max(1))),
+            false => line.turn = self.turns.add(owner, work + u64::from(entry.calls)),
         }
-        self.labels.remove(&label);
-        Some((came, label.calls, packet))
+        self.last_ids.remove(&entry.label);
+        Some(entry)
     }
 
     pub fn book_return(&mut self, uid: u32, calls: u32, now: Instant) -> Duration {
@@ -165,19 +178,26 @@ mod tests {
         Owner { uid, takes_receipts: true }
     }
 
-    fn fresh(calls: u32) -> Label {
-        Label { ticket: 1, first_call: rand::random(), calls }
+    /// A packet from a caller who has sent no other.
+    fn push(
+        backlog: &mut Backlog<u32>,
+        owner: Owner,
+        now: Instant,
+        calls: u32,
+        name: u32,
+    ) -> Option<Delay> {
+        backlog.push(owner, rand::random(), &Vec::from_iter(0..calls.into()), now, || name)
     }
 
     fn order(backlog: &mut Backlog<u32>) -> Vec<u32> {
-        Vec::from_iter(std::iter::from_fn(|| Some(backlog.pop()?.2)))
+        Vec::from_iter(std::iter::from_fn(|| Some(backlog.pop()?.packet)))
     }
 
     #[test]
     fn a_packet_waits_behind_at_most_one_of_each_other_user() {
         let (mut backlog, now) = (Backlog::default(), Instant::now());
         for uid in [1, 1, 1, 1, 2, 2, 3] {
-            backlog.push(user(uid), now, fresh(1), || uid);
+            push(&mut backlog, user(uid), now, 1, uid);
         }
         assert_eq!(order(&mut backlog), [1, 2, 3, 1, 2, 1, 1]);
         assert!(backlog.is_empty() && backlog.turns.owners.is_empty());
@@ -187,7 +207,7 @@ mod tests {
     fn full_packets_get_their_user_no_more_calls() {
         let (mut backlog, now) = (Backlog::default(), Instant::now());
         for calls in [3, 3, 1, 1, 1, 1] {
-            backlog.push(user(calls), now, fresh(calls), || calls);
+            push(&mut backlog, user(calls), now, calls, calls);
         }
         assert_eq!(order(&mut backlog), [3, 1, 1, 1, 3, 1]);
     }
@@ -195,10 +215,9 @@ mod tests {
     #[test]
     fn a_user_whose_calls_cost_ten_lookups_gets_a_tenth_as_many() {
         let (mut backlog, now, mut served) = (Backlog::default(), Instant::now(), [0; 2]);
-        (0..400)
-            .for_each(|number| _ = backlog.push(user(number % 2), now, fresh(1), || number % 2));
+        (0..400).for_each(|number| _ = push(&mut backlog, user(number % 2), now, 1, number % 2));
         for _ in 0..110 {
-            let (_, _, uid) = backlog.pop().unwrap();
+            let uid = backlog.pop().unwrap().packet;
             served[uid as usize] += 1;
             backlog.charge(user(uid), 9 * u64::from(uid));
         }
@@ -209,19 +228,21 @@ mod tests {
     fn a_long_line_loses_no_packet_and_its_receipts_grow_with_the_wait() {
         let (mut backlog, start) = (Backlog::default(), Instant::now());
         let times = [0, 49, 50, 3000];
-        let delays = times.map(|ms| backlog.push(user(1), start + ms * MS, fresh(1), || ms));
+        let delays = times.map(|ms| push(&mut backlog, user(1), start + ms * MS, 1, ms));
         let receipt = |ms| Some(Delay::Queued(ms * MS));
         assert_eq!(delays, [None, None, receipt(600), receipt(6500)]);
-        assert_eq!(backlog.push(user(2), start + 3000 * MS, fresh(1), || 7), None);
+        assert_eq!(push(&mut backlog, user(2), start + 3000 * MS, 1, 7), None);
         assert_eq!(order(&mut backlog), [0, 7, 49, 50, 3000]);
     }
 
     #[test]
     fn a_repeat_is_queued_only_once_the_first_copy_has_left_the_line() {
-        let (mut backlog, now, label) = (Backlog::default(), Instant::now(), fresh(1));
-        for copies in [[1, 2], [3, 4]] {
-            copies.iter().for_each(|&copy| _ = backlog.push(user(1), now, label, || copy));
-            assert_eq!(order(&mut backlog), copies[..1]);
+        let (mut backlog, now) = (Backlog::default(), Instant::now());
+        for _ in 0..2 {
+            for (name, ids) in (0..).zip([&[1, 2][..], &[3], &[2], &[3, 1], &[3, 4]]) {
+                backlog.push(user(1), 7, ids, now, || name);
+            }
+            assert_eq!(order(&mut backlog), [0, 1, 4]);
         }
     }
 
@@ -229,10 +250,10 @@ mod tests {
     fn callers_who_take_no_receipts_are_deferred_by_their_own_line_and_come_back_one_by_one() {
         let (mut backlog, start) = (Backlog::default(), Instant::now());
         let old = Owner { uid: 1, takes_receipts: false };
-        backlog.push(user(1), start, fresh(1), || 1);
-        assert_eq!(backlog.push(old, start + LONG_WAIT, fresh(1), || 2), None);
-        let push = |_| backlog.push(old, start + 2 * LONG_WAIT, fresh(1), || 3);
-        let delays = Vec::from_iter((0..20_000).map(push));
+        push(&mut backlog, user(1), start, 1, 1);
+        assert_eq!(push(&mut backlog, old, start + LONG_WAIT, 1, 2), None);
+        let late = |_| push(&mut backlog, old, start + 2 * LONG_WAIT, 1, 3);
+        let delays = Vec::from_iter((0..20_000).map(late));
         let pauses = [50, 51, 250, 2000].map(|ms| Some(Delay::Deferred(ms * MS)));
         assert_eq!([0, 5, 1000, 19_999].map(|at| delays[at]), pauses);
         assert_eq!(order(&mut backlog), [1, 2]);

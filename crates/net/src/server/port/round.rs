@@ -12,7 +12,7 @@ use tidewater_protocol::{Method, PrimaryEpoch, RpcError, Serial};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::backlog::{CROWDED_WAIT, Delay, Label, Owner};
+use super::backlog::{CROWDED_WAIT, Delay, Entry, Owner};
 use super::handover::{are_handlers_full, hand_over};
 use super::held::{Batch, HeldBatches};
 use super::intake::{Intake, REPLY_BYTES_PER_CALL};
@@ -221,17 +221,17 @@ impl<F: FastPath> Round<F> {
         );
         let (mut taken, mut calls) = (Vec::new(), 0);
         while calls < room
-            && let Some((came, count, packet)) = backlog.pop()
+            && let Some(entry) = backlog.pop()
         {
-            calls += count.max(1) as usize;
-            taken.push((came, packet));
+            calls += entry.calls as usize;
+            taken.push(entry);
         }
         let has_more = !backlog.is_empty();
         drop(backlog);
         // Another thread may have received some of them since this one last looked at the present.
         self.now = Instant::now();
         self.tell_time();
-        for (came, packet) in taken {
+        for Entry { came, packet, .. } in taken {
             if !self.shared.tickets.is_revoked(&packet.to.caller) {
                 let is_crowded = self.now - came >= CROWDED_WAIT;
                 self.admit(ReplyTo { is_crowded, ..packet.to.clone() }, packet.calls(), came);
@@ -308,11 +308,11 @@ impl<F: FastPath> Round<F> {
         if !self.is_sorting || calls.clone().all(|call| is_write(&call)) {
             return self.admit(to, calls, self.now);
         }
-        let (owner, count) = (owner_of(&to), calls.clone().count() as u32);
-        let first_call = calls.clone().next().map_or(0, |call| call.id);
-        let label = Label { ticket: to.caller.ticket(), first_call, calls: count };
+        let ids = calls.clone().map(|call| call.id).collect::<SmallVec<[_; 16]>>();
+        let (owner, ticket) = (owner_of(&to), to.caller.ticket());
         let packet = || Queued { to: to.clone(), records: calls.records.to_vec() };
-        let Some(delay) = self.shared.backlog.lock().push(owner, self.now, label, packet) else {
+        let Some(delay) = self.shared.backlog.lock().push(owner, ticket, &ids, self.now, packet)
+        else {
             return;
         };
         for call in calls {
@@ -324,7 +324,7 @@ impl<F: FastPath> Round<F> {
                 }
             }
         }
-        self.counts.deferred += u64::from(count);
+        self.counts.deferred += ids.len() as u64;
         self.outgoing.seal(&ReplyTo { is_crowded: true, ..to });
     }
 
