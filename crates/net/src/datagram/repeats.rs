@@ -25,7 +25,8 @@ const ANSWERS_PER_REPEAT: u32 = 8;
 const MAX_SAVED_REPEATS: u32 = 4;
 const EARLY_REPEATS: u8 = 2;
 
-/// From this age on a call is looked at this often, and may be repeated each time that its age has doubled, or grown by the second figure.
+/// From this age on a call is looked at this often, and may be repeated. The gaps between its repeats begin at this too, and
+/// double up to the second figure.
 const LATE: Duration = Duration::from_millis(100);
 const MAX_REPEAT_GAP: Duration = Duration::from_millis(400);
 
@@ -64,6 +65,7 @@ pub struct Schedule {
     early_repeats: u8,
     late_repeats: u8,
     repeated_at: Duration,
+    repeat_gap: Duration,
 }
 
 impl Schedule {
@@ -74,6 +76,7 @@ impl Schedule {
             early_repeats: 0,
             late_repeats: 0,
             repeated_at: Duration::ZERO,
+            repeat_gap: Duration::ZERO,
         }
     }
 
@@ -98,7 +101,7 @@ impl Schedule {
     pub fn handle_timeout(&mut self, signs: Signs) -> Step {
         let is_hopeless = self.age >= GIVE_UP.max(self.repeated_at + 2 * LATE)
             && self.late_repeats >= LATE_REPEATS;
-        let next_repeat = self.repeated_at + self.repeated_at.min(MAX_REPEAT_GAP);
+        let next_repeat = self.repeated_at + self.repeat_gap;
         match signs {
             _ if !self.is_late() => {
                 self.early_repeats += 1;
@@ -110,6 +113,7 @@ impl Schedule {
             _ if self.age < self.timeout.max(next_repeat) => Step::Wait,
             _ => {
                 self.repeated_at = self.age;
+                self.repeat_gap = (2 * self.repeat_gap).clamp(LATE, MAX_REPEAT_GAP);
                 self.late_repeats = self.late_repeats.saturating_add(1);
                 Step::Repeat
             }

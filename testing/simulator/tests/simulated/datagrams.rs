@@ -16,6 +16,9 @@ use crate::{EAST, WEST, check};
 
 const MS: Duration = Duration::from_millis(1);
 
+/// What a fault may cost a call (Q5 in tests/PROMISES.md).
+const LONGEST_WAIT: Duration = Duration::from_millis(1500);
+
 async fn reader(cluster: &Cluster) -> Result<Client, Violation> {
     let caller = cluster.caller(EAST).await?;
     caller.must("put /file 1").await?;
@@ -95,7 +98,7 @@ fn a_firewall_delays_one_read_when_it_comes_and_none_later() {
         let client = reader(cluster).await?;
         let firewall = cluster.world.afflict(Route::around(Side::Clients), Trouble::NoDatagrams);
         let blocked = waits(&client, 1000).await;
-        assert!(blocked[998] < 20 * MS && blocked[999] < 1000 * MS, "{:?}", &blocked[998..]);
+        assert!(blocked[998] < 20 * MS && blocked[999] < LONGEST_WAIT, "{:?}", &blocked[998..]);
         cluster.world.mend(firewall);
         sleep(Duration::from_secs(30)).await;
         let (before, _) = counts(cluster).await;
@@ -116,7 +119,7 @@ fn a_node_that_stops_is_left_although_the_connection_to_it_was_idle() {
                     None => node.machine.set_paused(true),
                 }
                 let longest = waits(&client, 20).await[19];
-                assert!(longest < 400 * MS, "{longest:?}");
+                assert!(longest < LONGEST_WAIT, "{longest:?}");
                 match death {
                     Some(_) => node.start(),
                     None => node.machine.set_paused(false),
