@@ -78,10 +78,12 @@ fn a_flood_of_reads_keeps_to_datagrams_and_spares_another_user_of_the_same_clien
 /// Quiet clients offer a node three times its capacity for so many seconds. Returns the percentage of that capacity which it
 /// served in each second, and how many calls failed.
 async fn flood_of_a_crowd(node: &Machine, clients: &[Client], seconds: u32) -> (Vec<u32>, usize) {
-    node.set_time_per_datagram_byte(Duration::from_micros(8));
+    node.set_time_per_datagram_byte(Duration::from_micros(tidewater_net::knob!("X_US", 8)));
     let began = Instant::now();
-    join_all(clients[..40].iter().map(|it| it.stat("/file"))).await;
-    let per_call = began.elapsed() / 40;
+    for _ in 0..25 {
+        join_all(clients[..16].iter().map(|it| it.stat("/file"))).await;
+    }
+    let per_call = began.elapsed() / (25 * 16);
     let capacity = Duration::from_secs(1).div_duration_f32(per_call) as u32;
     let (began, served) = (Instant::now(), RefCell::new(Vec::new()));
     let calls = (0..3 * capacity * seconds).map(async |number| {
@@ -260,7 +262,10 @@ fn writes_are_served_while_a_flood_of_reads_times_out() {
         }));
         let writes = join_all(clients.iter().zip(0..).map(async |(client, number)| {
             sleep(100 * number * MS).await;
-            client.put(format!("/{number}/new"), "x").await
+            let began = Instant::now();
+            let r = client.put(format!("/{number}/new"), "x").await;
+            println!("XX {number} {:?} {:?}", began.elapsed(), r.is_ok());
+            r
         }));
         let (reads, writes) = tokio::join!(reads, writes);
         assert!(reads.iter().filter(|it| it.is_err()).count() > 4000, "it was no flood");
