@@ -32,6 +32,10 @@ const STALE_WINDOW: Duration = Duration::from_millis(100);
 /// A thread that is behind takes half as many, and so gets to sort sooner and more often.
 const ROUND_CALLS: usize = 192;
 
+/// A round tells at most this many callers of a delay. That costs half as much as an answer, so at the onset of a flood most of
+/// a thread's time still goes into answers. A caller who is not told repeats its call, and is told then.
+const ROUND_NOTICES: usize = 64;
+
 /// A thread sorts once it has been behind for this long, which is a fifth of what a `stat` may take.
 const SORT_AFTER: Duration = Duration::from_millis(2);
 
@@ -43,6 +47,7 @@ const WORK_BEFORE_TURNS: usize = 512;
 
 pub struct Intake {
     calls_in_round: usize,
+    notices_in_round: usize,
     /// In this round, by the uid of a user's credential.
     work: HashMap<u32, usize>,
     behind_since: Option<Instant>,
@@ -70,6 +75,7 @@ impl Intake {
     pub fn new(now: Instant) -> Intake {
         Intake {
             calls_in_round: 0,
+            notices_in_round: 0,
             work: HashMap::default(),
             behind_since: None,
             last_return: now,
@@ -97,6 +103,12 @@ impl Intake {
     /// How many calls this round may take.
     pub fn room(&self) -> usize {
         if self.behind_since.is_some() { crate::knob!("X_ROUND", 96) as usize } else { ROUND_CALLS }
+    }
+
+    /// Whether this round may tell one more caller of a delay.
+    pub fn take_notice(&mut self) -> bool {
+        self.notices_in_round += 1;
+        self.notices_in_round <= crate::knob!("X_NOTES", ROUND_NOTICES as u64) as usize
     }
 
     pub fn calls_in_round(&self) -> usize {
@@ -138,6 +150,7 @@ impl Intake {
             self.next_round = now + self.gather_period;
         }
         self.behind_since = self.behind_since.or(Some(now)).filter(|_| has_backlog);
+        self.notices_in_round = 0;
         self.work.clear();
     }
 }

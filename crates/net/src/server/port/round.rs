@@ -315,16 +315,19 @@ impl<F: FastPath> Round<F> {
         else {
             return;
         };
-        for call in calls {
+        self.counts.deferred += ids.len() as u64;
+        if !self.intake.take_notice() {
+            return;
+        }
+        for id in ids {
             match delay {
-                Delay::Queued(within) => self.outgoing.replies.acknowledge(call.id, within),
+                Delay::Queued(within) => self.outgoing.replies.acknowledge(id, within),
                 Delay::Deferred(pause) => {
                     self.intake.handle_deferral(self.now + pause);
-                    self.outgoing.replies.defer(call.id, pause);
+                    self.outgoing.replies.defer(id, pause);
                 }
             }
         }
-        self.counts.deferred += ids.len() as u64;
         self.outgoing.seal(&ReplyTo { is_crowded: true, ..to });
     }
 
