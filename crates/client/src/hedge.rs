@@ -149,10 +149,7 @@ impl Client {
         {
             let (node, peer) = routing.rival(first.group, first.node)?;
             let is_free = routing.is_overtaken(first.node)
-                || (match tidewater_net::knob!("X_HEDGE", 120) {
-                    0 => first.peer.silence() >= SHORT_SILENCE,
-                    ms => first.peer.port_silence(first.began) >= Duration::from_millis(ms),
-                } && first.began.elapsed() >= 2 * slowest);
+                || (first.peer.silence() >= SHORT_SILENCE && first.began.elapsed() >= 2 * slowest);
             if is_free || (!(is_crowded(&peer) && is_crowded(first.peer)) && hedges.take()) {
                 return Some((node, peer));
             }

@@ -422,12 +422,6 @@ impl Peer {
         self.link.silent_since().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
-    /// For how long its port has owed a sign of life to a read that left at `since`.
-    pub fn port_silence(&self, since: Instant) -> Duration {
-        let last = self.link.channel().and_then(|it| it.heard().max(it.busy_until()));
-        last.map_or(since, |last| last.max(since)).elapsed()
-    }
-
     /// Like [`Peer::silence`], for a caller who has just read the clock.
     pub fn silence_at(&self, now: Instant) -> Duration {
         self.link.silent_since().map_or(Duration::ZERO, |since| now - since)

@@ -185,9 +185,7 @@ impl WriteGate {
             has_been_full: false,
             lines: Lines::default(),
             joined: 0,
-            returns: Returns::new(
-                *PAUSES.start()..=*PAUSES.end() * tidewater_net::knob!("X_PAUSE", 1) as u32,
-            ),
+            returns: Returns::new(PAUSES),
         });
         WriteGate(Arc::new(Shared { state }))
     }
@@ -258,10 +256,7 @@ impl WriteGate {
 impl State {
     fn limit(&self) -> usize {
         self.limit
-            .unwrap_or(
-                tidewater_net::knob!("X_BURST", BURST as u64) as usize
-                    + 2 * self.finished.max(self.finished_earlier),
-            )
+            .unwrap_or(BURST + 2 * self.finished.max(self.finished_earlier))
             .min(self.max_limit)
     }
 

@@ -53,7 +53,7 @@ impl Windows {
         let Some(window) = self.0.iter_mut().find(|it| it.uid == uid) else { return true };
         let is_open = window.opens_at <= now;
         if is_open {
-            *window = Window::new(uid, now + MAX_HOLD * crate::knob!("X_HOLD", 4) as u32);
+            *window = Window::new(uid, now + MAX_HOLD);
         }
         is_open
     }
@@ -90,7 +90,7 @@ impl Windows {
 
     /// The call `id` should be answered `within` that time. If it is not, its repeat gets another receipt before the window opens.
     pub fn handle_receipt(&mut self, uid: u32, id: u64, within: Duration, now: Instant) {
-        let window = Window::new(uid, now + within + MAX_HOLD * crate::knob!("X_HOLD", 4) as u32);
+        let window = Window::new(uid, now + within + MAX_HOLD);
         self.set(Window { queued_call: Some((id, now + within)), queueing: within, ..window });
     }
 

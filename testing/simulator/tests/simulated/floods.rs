@@ -78,7 +78,7 @@ fn a_flood_of_reads_keeps_to_datagrams_and_spares_another_user_of_the_same_clien
 /// Quiet clients offer a node three times its capacity for so many seconds. Returns the percentage of that capacity which it
 /// served in each second, and how many calls failed.
 async fn flood_of_a_crowd(node: &Machine, clients: &[Client], seconds: u32) -> (Vec<u32>, usize) {
-    node.set_time_per_datagram_byte(Duration::from_micros(tidewater_net::knob!("X_US", 8)));
+    node.set_time_per_datagram_byte(Duration::from_micros(8));
     let began = Instant::now();
     for _ in 0..25 {
         join_all(clients[..16].iter().map(|it| it.stat("/file"))).await;
@@ -262,10 +262,7 @@ fn writes_are_served_while_a_flood_of_reads_times_out() {
         }));
         let writes = join_all(clients.iter().zip(0..).map(async |(client, number)| {
             sleep(100 * number * MS).await;
-            let began = Instant::now();
-            let r = client.put(format!("/{number}/new"), "x").await;
-            println!("XX {number} {:?} {:?}", began.elapsed(), r.is_ok());
-            r
+            client.put(format!("/{number}/new"), "x").await
         }));
         let (reads, writes) = tokio::join!(reads, writes);
         assert!(reads.iter().filter(|it| it.is_err()).count() > 4000, "it was no flood");

@@ -131,8 +131,7 @@ impl<P> Backlog<P> {
                 || Line { turn: self.turns.add(owner, self.turns.work), packets: VecDeque::new() };
             self.lines.entry(owner).or_insert_with(new).packets.push_back(entry);
         }
-        (wait >= Duration::from_millis(crate::knob!("X_RECEIPT", 50)))
-            .then(|| Delay::Queued(2 * wait + RECEIPT_SLACK))
+        (wait >= LONG_WAIT).then(|| Delay::Queued(2 * wait + RECEIPT_SLACK))
     }
 
     /// Whether the call lies among those of a queued packet. One that is not really in it is repeated once its receipt runs out.

@@ -102,13 +102,13 @@ impl Intake {
 
     /// How many calls this round may take.
     pub fn room(&self) -> usize {
-        if self.behind_since.is_some() { crate::knob!("X_ROUND", 96) as usize } else { ROUND_CALLS }
+        if self.behind_since.is_some() { ROUND_CALLS / 2 } else { ROUND_CALLS }
     }
 
     /// Whether this round may tell one more caller of a delay.
     pub fn take_notice(&mut self) -> bool {
         self.notices_in_round += 1;
-        self.notices_in_round <= crate::knob!("X_NOTES", ROUND_NOTICES as u64) as usize
+        self.notices_in_round <= ROUND_NOTICES
     }
 
     pub fn calls_in_round(&self) -> usize {

@@ -178,8 +178,7 @@ impl<F: FastPath> Round<F> {
         self.fast_path.end_round();
         self.waiting.append(&mut self.arrivals);
         self.outgoing.send(&*self.shared.clients);
-        has_backlog |= has_queued
-            && self.begun_calls() < crate::knob!("X_BEGUN", MAX_BEGUN_CALLS as u64) as usize;
+        has_backlog |= has_queued && self.begun_calls() < MAX_BEGUN_CALLS;
 
         self.counts.rounds = 1;
         self.shared.router.traffic.count(&mut self.answered);
@@ -215,10 +214,7 @@ impl<F: FastPath> Round<F> {
         let mut backlog = self.shared.backlog.lock();
         self.charges.drain(..).for_each(|(owner, work)| backlog.charge(owner, work));
         let room = self.intake.room().saturating_sub(self.intake.calls_in_round());
-        let room = room.min(
-            (crate::knob!("X_BEGUN", MAX_BEGUN_CALLS as u64) as usize)
-                .saturating_sub(self.begun_calls()),
-        );
+        let room = room.min(MAX_BEGUN_CALLS.saturating_sub(self.begun_calls()));
         let (mut taken, mut calls) = (Vec::new(), 0);
         while calls < room
             && let Some(entry) = backlog.pop()

@@ -12,18 +12,7 @@ use super::round::Round;
 /// Never returns.
 pub async fn run<F: FastPath>(mut round: Round<F>) {
     let (sockets, mut timer) = (round.sockets(), pin!(sleep_until(Instant::now())));
-    let (mut is_behind, mut is_yielding) = (false, false);
     poll_fn(|context| {
-        if crate::knob!("X_YIELD", 0) > 0 && std::mem::take(&mut is_behind) {
-            timer.as_mut().reset(
-                Instant::now() + std::time::Duration::from_millis(crate::knob!("X_YIELD", 0)),
-            );
-            is_yielding = true;
-        }
-        if is_yielding {
-            std::task::ready!(timer.as_mut().poll(context));
-            is_yielding = false;
-        }
         let mut has_received = false;
         let rest = round.run(Instant::now(), |side, take| {
             let Poll::Ready(Ok(packets)) = sockets[side as usize].poll_receive(context, take)
@@ -33,7 +22,6 @@ pub async fn run<F: FastPath>(mut round: Round<F>) {
             has_received = true;
             packets
         });
-        is_behind = rest.has_backlog;
         let is_due = rest.until.is_some_and(|until| {
             timer.as_mut().reset(until);
             timer.as_mut().poll(context).is_ready()
