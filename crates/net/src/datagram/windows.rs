@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A packet that is lost, or has only slow calls, holds up the next for this long. It is well above the time that a
-/// server lets a packet queue without a receipt.
-const MAX_HOLD: Duration = Duration::from_millis(250);
+/// A packet that is lost, or has only slow calls, holds up the next for this long. It is well above the time that a server
+/// lets a packet queue without a receipt. With 250 ms, a crowd of quiet clients sent nearly a packet for each call.
+const MAX_HOLD: Duration = Duration::from_secs(1);
 
 /// A window that has not been used for this long is forgotten. A guess.
 const MEMORY: Duration = Duration::from_secs(10);
@@ -28,7 +28,7 @@ struct Window {
     /// A call of the packet that waits in the server's queue, and when it is due. Its answer opens the window, even if its
     /// caller has left.
     queued_call: Option<(u64, Instant)>,
-    /// How long the server has said that the last packet may wait there.
+    /// How long its last receipt allowed.
     queueing: Duration,
 }
 
@@ -53,7 +53,7 @@ impl Windows {
         let Some(window) = self.0.iter_mut().find(|it| it.uid == uid) else { return true };
         let is_open = window.opens_at <= now;
         if is_open {
-            *window = Window::new(uid, now + MAX_HOLD);
+            *window = Window { queueing: window.queueing, ..Window::new(uid, now + MAX_HOLD) };
         }
         is_open
     }
