@@ -13,7 +13,7 @@ use crate::retry::Purpose;
 /// An attempt is watched from this age on. It is just above the wait bound of a write.
 pub(crate) const FIRST_LOOK: Duration = Duration::from_millis(60);
 
-/// A read is [hedged](crate::hedge) after this much silence, whatever its budget. A crowded node sends a receipt in less than half of that.
+/// A read is [hedged](crate::hedge) after this much silence, whatever its budget. A late datagram counts as silence only from 700 ms on.
 pub(crate) const SHORT_SILENCE: Duration = Duration::from_millis(120);
 
 /// A call goes to any other node, which may take a dial, after this much silence and up to the jitter more. Whatever a client

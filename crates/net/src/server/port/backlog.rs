@@ -18,10 +18,15 @@ use crate::Returns;
 /// After this wait a user is told to keep only one packet under way. The queue of a few busy clients is shorter.
 pub const CROWDED_WAIT: Duration = Duration::from_millis(20);
 
-/// A line is long once its first packet has waited this long. A receipt then comes well before a client suspects the node.
-const LONG_WAIT: Duration = Duration::from_millis(50);
+/// A packet gets a receipt if the first in its line has waited this long. Its own wait may be three times that, which is still
+/// short of when a client suspects the node. In a shorter line receipts would only take a tenth off the port's capacity.
+const RECEIPT_WAIT: Duration = Duration::from_millis(200);
 
-/// A receipt allows twice that packet's wait and this much more, since a line grows quickly at the onset of a flood.
+/// A client of release 0.3.0 knows no receipt, and is less patient. Its packet is *deferred* from this wait on: the port drops it,
+/// and says when to send it again.
+const DEFERRAL_WAIT: Duration = Duration::from_millis(50);
+
+/// A receipt allows twice the first packet's wait and this much more, since a line grows quickly at the onset of a flood.
 const RECEIPT_SLACK: Duration = Duration::from_millis(500);
 
 /// Deferred packets come back this far apart, or by the second figure for each of their calls if that is more. So deferring
@@ -98,7 +103,7 @@ pub enum Delay {
 impl<P> Default for Backlog<P> {
     fn default() -> Backlog<P> {
         let (lines, last_ids, turns) = Default::default();
-        Backlog { lines, last_ids, turns, returns: Returns::new(LONG_WAIT..=MAX_PAUSE) }
+        Backlog { lines, last_ids, turns, returns: Returns::new(DEFERRAL_WAIT..=MAX_PAUSE) }
     }
 }
 
@@ -120,7 +125,7 @@ impl<P> Backlog<P> {
         let packets = self.lines.get(&owner).map(|it| &it.packets);
         let is_full = packets.map_or(1, VecDeque::len) * self.lines.len() >= MAX_PACKETS;
         let wait = packets.and_then(VecDeque::front).map_or(Duration::ZERO, |it| now - it.came);
-        if is_full || (wait >= LONG_WAIT && !owner.takes_receipts) {
+        if is_full || (wait >= DEFERRAL_WAIT && !owner.takes_receipts) {
             return Some(Delay::Deferred(self.book_return(owner.uid, calls, now)));
         }
         if !ids.iter().all(|&id| self.has((ticket, owner.uid, id))) {
@@ -131,7 +136,7 @@ impl<P> Backlog<P> {
                 || Line { turn: self.turns.add(owner, self.turns.work), packets: VecDeque::new() };
             self.lines.entry(owner).or_insert_with(new).packets.push_back(entry);
         }
-        (wait >= LONG_WAIT).then(|| Delay::Queued(2 * wait + RECEIPT_SLACK))
+        (wait >= RECEIPT_WAIT).then(|| Delay::Queued(2 * wait + RECEIPT_SLACK))
     }
 
     /// Whether the call lies among those of a queued packet. One that is not really in it is repeated once its receipt runs out.
@@ -226,12 +231,12 @@ mod tests {
     #[test]
     fn a_long_line_loses_no_packet_and_its_receipts_grow_with_the_wait() {
         let (mut backlog, start) = (Backlog::default(), Instant::now());
-        let times = [0, 49, 50, 3000];
+        let times = [0, 199, 200, 3000];
         let delays = times.map(|ms| push(&mut backlog, user(1), start + ms * MS, 1, ms));
         let receipt = |ms| Some(Delay::Queued(ms * MS));
-        assert_eq!(delays, [None, None, receipt(600), receipt(6500)]);
+        assert_eq!(delays, [None, None, receipt(900), receipt(6500)]);
         assert_eq!(push(&mut backlog, user(2), start + 3000 * MS, 1, 7), None);
-        assert_eq!(order(&mut backlog), [0, 7, 49, 50, 3000]);
+        assert_eq!(order(&mut backlog), [0, 7, 199, 200, 3000]);
     }
 
     #[test]
@@ -250,8 +255,8 @@ mod tests {
         let (mut backlog, start) = (Backlog::default(), Instant::now());
         let old = Owner { uid: 1, takes_receipts: false };
         push(&mut backlog, user(1), start, 1, 1);
-        assert_eq!(push(&mut backlog, old, start + LONG_WAIT, 1, 2), None);
-        let late = |_| push(&mut backlog, old, start + 2 * LONG_WAIT, 1, 3);
+        assert_eq!(push(&mut backlog, old, start + DEFERRAL_WAIT, 1, 2), None);
+        let late = |_| push(&mut backlog, old, start + 2 * DEFERRAL_WAIT, 1, 3);
         let delays = Vec::from_iter((0..20_000).map(late));
         let pauses = [50, 51, 250, 2000].map(|ms| Some(Delay::Deferred(ms * MS)));
         assert_eq!([0, 5, 1000, 19_999].map(|at| delays[at]), pauses);

@@ -32,9 +32,9 @@ const STALE_WINDOW: Duration = Duration::from_millis(100);
 /// A thread that is behind takes half as many, and so gets to sort sooner and more often.
 const ROUND_CALLS: usize = 192;
 
-/// A round tells at most this many callers of a delay. That costs half as much as an answer, so at the onset of a flood most of
-/// a thread's time still goes into answers. A caller who is not told repeats its call, and is told then.
-const ROUND_NOTICES: usize = 64;
+/// To tell a caller of a delay counts as a call. At the onset of a flood that comes first, since a caller who hears nothing goes
+/// to a second node too. But a round always has room for this many calls.
+const MIN_SERVED_CALLS: usize = 16;
 
 /// A thread sorts once it has been behind for this long, which is a fifth of what a `stat` may take.
 const SORT_AFTER: Duration = Duration::from_millis(2);
@@ -105,10 +105,19 @@ impl Intake {
         if self.behind_since.is_some() { ROUND_CALLS / 2 } else { ROUND_CALLS }
     }
 
-    /// Whether this round may tell one more caller of a delay.
-    pub fn take_notice(&mut self) -> bool {
+    /// Counts a packet whose caller has been told of a delay.
+    pub fn handle_notice(&mut self) {
         self.notices_in_round += 1;
-        self.notices_in_round <= ROUND_NOTICES
+    }
+
+    /// How many more calls this round may take from the backlog.
+    pub fn room_left(&self) -> usize {
+        let taken = self.calls_in_round + self.notices_in_round;
+        self.room().saturating_sub(taken).max(MIN_SERVED_CALLS)
+    }
+
+    pub fn has_told_enough(&self) -> bool {
+        self.notices_in_round >= self.room()
     }
 
     pub fn calls_in_round(&self) -> usize {

@@ -200,7 +200,7 @@ impl<F: FastPath> Round<F> {
             let batch = self.take_batch(Side::Clients, receive);
             packets += batch;
             let has_enough = match self.is_sorting {
-                true => packets >= SORTED_PACKETS,
+                true => packets >= SORTED_PACKETS || self.intake.has_told_enough(),
                 false => packets.max(self.intake.calls_in_round()) >= self.intake.room(),
             };
             if batch < FULL_BATCH_PACKETS || has_enough {
@@ -213,8 +213,7 @@ impl<F: FastPath> Round<F> {
     fn take_from_backlog(&mut self) -> bool {
         let mut backlog = self.shared.backlog.lock();
         self.charges.drain(..).for_each(|(owner, work)| backlog.charge(owner, work));
-        let room = self.intake.room().saturating_sub(self.intake.calls_in_round());
-        let room = room.min(MAX_BEGUN_CALLS.saturating_sub(self.begun_calls()));
+        let room = self.intake.room_left().min(MAX_BEGUN_CALLS.saturating_sub(self.begun_calls()));
         let (mut taken, mut calls) = (Vec::new(), 0);
         while calls < room
             && let Some(entry) = backlog.pop()
@@ -312,9 +311,7 @@ impl<F: FastPath> Round<F> {
             return;
         };
         self.counts.deferred += ids.len() as u64;
-        if !self.intake.take_notice() {
-            return;
-        }
+        self.intake.handle_notice();
         for id in ids {
             match delay {
                 Delay::Queued(within) => self.outgoing.replies.acknowledge(id, within),
