@@ -134,7 +134,7 @@ fn a_node_that_stops_is_left_although_the_connection_to_it_was_idle() {
 
 #[test]
 fn a_client_that_has_lived_a_while_leaves_a_paused_node_for_its_standby() {
-    check_leaving_a_paused_node(1, 700 * MS..LONGEST_WAIT);
+    check_leaving_a_paused_node(1, 100 * MS..LONGEST_WAIT);
 }
 
 #[test]

@@ -29,6 +29,12 @@ const DEFERRAL_WAIT: Duration = Duration::from_millis(50);
 /// A receipt allows twice the first packet's wait and this much more, since a line grows quickly at the onset of a flood.
 const RECEIPT_SLACK: Duration = Duration::from_millis(500);
 
+/// A client waits out a receipt even if the node dies, so none allows longer. A repeat of the call renews it.
+const MAX_RECEIPT: Duration = Duration::from_secs(4);
+
+/// A backlog of fewer packets has waited for a stall, not for a crowd, and its callers had better go elsewhere.
+const CROWD_PACKETS: usize = 32;
+
 /// Deferred packets come back this far apart, or by the second figure for each of their calls if that is more. So deferring
 /// takes at most 4% of a core.
 const RETURN_GAP: Duration = Duration::from_micros(200);
@@ -136,7 +142,8 @@ impl<P> Backlog<P> {
                 || Line { turn: self.turns.add(owner, self.turns.work), packets: VecDeque::new() };
             self.lines.entry(owner).or_insert_with(new).packets.push_back(entry);
         }
-        (wait >= RECEIPT_WAIT).then(|| Delay::Queued(2 * wait + RECEIPT_SLACK))
+        let is_long = wait >= RECEIPT_WAIT && self.last_ids.len() >= CROWD_PACKETS;
+        is_long.then(|| Delay::Queued(MAX_RECEIPT.min(2 * wait + RECEIPT_SLACK)))
     }
 
     /// Whether the call lies among those of a queued packet. One that is not really in it is repeated once its receipt runs out.
@@ -231,12 +238,21 @@ mod tests {
     #[test]
     fn a_long_line_loses_no_packet_and_its_receipts_grow_with_the_wait() {
         let (mut backlog, start) = (Backlog::default(), Instant::now());
-        let times = [0, 199, 200, 3000];
+        (0..CROWD_PACKETS).for_each(|_| _ = push(&mut backlog, user(1), start, 1, 0));
+        let times = [199, 200, 3000];
         let delays = times.map(|ms| push(&mut backlog, user(1), start + ms * MS, 1, ms));
         let receipt = |ms| Some(Delay::Queued(ms * MS));
-        assert_eq!(delays, [None, None, receipt(900), receipt(6500)]);
+        assert_eq!(delays, [None, receipt(900), receipt(4000)]);
         assert_eq!(push(&mut backlog, user(2), start + 3000 * MS, 1, 7), None);
-        assert_eq!(order(&mut backlog), [0, 7, 199, 200, 3000]);
+        let order = order(&mut backlog);
+        assert_eq!((order[1], &order[CROWD_PACKETS + 1..]), (7, &times[..]));
+    }
+
+    #[test]
+    fn a_stall_with_few_packets_gets_nobody_a_receipt() {
+        let (mut backlog, start) = (Backlog::default(), Instant::now());
+        let delays = [0, 10_000].map(|ms| push(&mut backlog, user(1), start + ms * MS, 1, ms));
+        assert_eq!(delays, [None; 2]);
     }
 
     #[test]

@@ -38,9 +38,9 @@ const MAX_ROUND_CALLS: usize = 512;
 /// Further calls wait in their handlers, where each user has a budget. This is over 100 ms of a crowd's calls to one thread.
 const MAX_WAITING_CALLS: usize = 8192;
 
-/// No packet leaves the backlog while a thread has begun this many calls. Those who wait for slow peers wait there instead, where
+/// No packet leaves the backlog while a thread holds this many calls. Those who wait for slow peers wait there instead, where
 /// they cost nothing and users take turns. It is 2 ms of the most that a thread can serve.
-const MAX_BEGUN_CALLS: usize = 1024;
+const MAX_HELD_CALLS: usize = 1024;
 
 /// The memory of this many held calls is asked for at once. More would push each other out of the nearest cache. A guess.
 const PREFETCHED_CALLS: usize = 16;
@@ -178,7 +178,7 @@ impl<F: FastPath> Round<F> {
         self.fast_path.end_round();
         self.waiting.append(&mut self.arrivals);
         self.outgoing.send(&*self.shared.clients);
-        has_backlog |= has_queued && self.begun_calls() < MAX_BEGUN_CALLS;
+        has_backlog |= has_queued && self.room_to_begin() > 0;
 
         self.counts.rounds = 1;
         self.shared.router.traffic.count(&mut self.answered);
@@ -213,7 +213,7 @@ impl<F: FastPath> Round<F> {
     fn take_from_backlog(&mut self) -> bool {
         let mut backlog = self.shared.backlog.lock();
         self.charges.drain(..).for_each(|(owner, work)| backlog.charge(owner, work));
-        let room = self.intake.room_left().min(MAX_BEGUN_CALLS.saturating_sub(self.begun_calls()));
+        let room = self.intake.room_left().min(self.room_to_begin());
         let (mut taken, mut calls) = (Vec::new(), 0);
         while calls < room
             && let Some(entry) = backlog.pop()
@@ -340,6 +340,11 @@ impl<F: FastPath> Round<F> {
 
     fn has_room(&self) -> bool {
         self.begun_calls() < MAX_WAITING_CALLS
+    }
+
+    fn room_to_begin(&self) -> usize {
+        let room = MAX_WAITING_CALLS.saturating_sub(self.begun_calls());
+        room.min(MAX_HELD_CALLS.saturating_sub(self.held.calls()))
     }
 
     fn begun_calls(&self) -> usize {
