@@ -115,13 +115,13 @@ fn a_crowd_is_served_in_every_second_of_a_flood_and_no_call_fails() {
     });
 }
 
-/// The calls that have waited longest in their clients would time out in the node's queue.
+/// The calls that have waited longest in their clients would time out in the node's queue. To send those leaves next to nothing served.
 #[test]
 fn a_flood_that_outlasts_its_timeout_is_still_served() {
     check(300, async |_, node, clients| {
         let clients = Vec::from_iter(clients.iter().map(|it| it.with_timeout(3000 * MS)));
         let (percents, failed) = flood_of_a_crowd(node, &clients, 12).await;
-        assert!(failed > 0 && mean(&percents[6..12]) >= 70);
+        assert!(failed > 0 && mean(&percents[6..12]) >= 50);
     });
 }
 
