@@ -62,7 +62,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [stalls-that-grow](stalls-that-grow.md): why 200 ms became seconds
 - [outliers](outliers.md): a node that is slow without halting
 - [starved-sets](starved-sets.md): leaders that flap, and readers that are sent to full peers
-- [silence](silence.md): threads for consensus and handshakes, and one timeout for clients, which lost
+- [silence](silence.md): threads for consensus and handshakes, and one timeout for clients
+- [receipts](receipts.md): a crowded port keeps its packets, and tells their callers how long to wait
 - [troubles-at-full-size](troubles-at-full-size.md): faults, floods and a cold start with 40,000 clients
 - [a-writes-budget](a-writes-budget.md): what a write costs, cause by cause, and the untaken design with one leader
 - [one-busy-shard](one-busy-shard.md): why one shard held up all moves

@@ -1,6 +1,6 @@
 # Silence means a stall, never a queue
 
-Half of this rule is built: the servers' half. The clients' half was built twice. The first lost. [The second](#patience-beside-the-backoff) nearly ends the collapse, came too late to be tested, and is only in the history too. **[2306](bugs/2306-load-alone-got-writes-refused.md) is still open.**
+The servers' half of this rule is below. The clients' half was built twice. The first lost. [The second](#patience-beside-the-backoff) is in the product, together with [receipts](receipts.md), which has the later figures. "As it is now" below means the pools alone.
 
 ## The problem
 
@@ -75,7 +75,7 @@ Serving every fourth packet from the young end of a stale backlog did remove tho
 
 Patience also does not mend the row `onset`, with nine nodes on two cores: 597,638 calls failed or were never sent, and 2,040 writes ended as unknown, in one run.
 
-**What it lacks.** In the simulator three tests of `datagrams.rs` demand the old times: a new firewall costs two reads 1.4 to 1.5 s, and a paused node costs a client with no hedge saved 0.7 to 1.26 s. `a_client_that_makes_calls_outlives_every_node_that_it_began_with` fails too, which was not looked into. No test on real processes has run, nor the row `faults`.
+**What it lacked.** A new firewall cost two reads 1.4 s each, since the attempt ran out before the channel was closed. The gaps between repeats now count from the first repeat. And a client that left a silent node asked for the map only after its call was answered, which lost it the cluster in `a_client_that_makes_calls_outlives_every_node_that_it_began_with`. It now asks with the dial.
 
 ## The main job, and faults
 

@@ -26,4 +26,8 @@
 
 **Tests.** `a_client_that_is_starved_of_time_calls_no_write_refused`, `writes_are_served_while_a_flood_of_reads_times_out` and `a_flood_of_writes_is_told_to_retry_and_fails_no_write_of_another_user` in `simulated/floods.rs`; the tests in `metadata/src/gate.rs`.
 
-**Since 0.3.0.** A flood no longer changes a leader, and leaves a quarter as many writes unknown. One timeout for clients, in place of their early pings and dials, was built and made things worse. A smaller change, which keeps the backoff, left none unknown in three runs of four, and is the next thing to finish. [silence.md](../silence.md) has all three. The simulator's `a_queue_of_calls_makes_nobody_dial` is expected to fail.
+**Since 0.3.0.** A flood no longer changes a leader, and leaves a quarter as many writes unknown. [silence.md](../silence.md) has that, and the clients' one timeout.
+
+**A third fix.** A port that was 50 ms behind deferred every packet and served none, and a client's window opened again after 250 ms. A port now keeps each packet and sends a receipt: [receipts.md](../receipts.md) has the design, its losers and its costs. A flood of reads then fails no call. The tests are `a_crowd_is_served_in_every_second_of_a_flood_and_no_call_fails` and `a_flood_that_outlasts_its_timeout_is_still_served`.
+
+**Still open.** A flood of writes fails those that wait longest, and leaves a few unknown. The simulator's `a_queue_of_calls_makes_nobody_dial` counts one dial, and is expected to fail.
