@@ -1,7 +1,7 @@
 //! How a thread of the read port tells its set of [slots](super::slots). It has no socket or timer of its own.
 //!
 //! An open waits for its name to reach a majority, so names go only to the peers that have answered last. A wake-up costs
-//! a peer as much as many names, so those of a crowd leave together with the next ask. Nobody waits for an emptied slot:
+//! a peer as much as many names, so those of a crowd leave together, or with the next ask. Nobody waits for an emptied slot:
 //! those go to the whole set in full packets, and a node that misses one finds out when it asks for serials.
 
 use std::collections::VecDeque;
@@ -21,8 +21,9 @@ use crate::node::Node;
 /// So many fit a packet, at 43 bytes each at most.
 const SLOTS_PER_CALL: usize = 24;
 
-/// The names of a crowd wait for an ask no longer than this. It is the longest time between the port's rounds, and some slack.
-const CROWD_DELAY: Duration = Duration::from_micros(2500);
+/// The names of a crowd wait this long at most, until the port looks for the cold rows of their round. With a whole round's
+/// wait, the slowest 1% of opens took 3.5 ms longer than those of `stat`, and missed their bound.
+const CROWD_DELAY: Duration = Duration::from_micros(400);
 
 /// Names that too few have taken by then go to all other peers, once. As for an ask, a read then still ends within 10 ms.
 const REPEAT_AFTER: Duration = Duration::from_millis(3);
