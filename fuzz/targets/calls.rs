@@ -20,9 +20,9 @@ use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::node::{
     AwaitLeader, CatchUp, FindMetadata, GetSetMark, Hello, Instant, ReadClock, Status, TakeNumber,
 };
+use tidewater_protocol::noted::{Note, Noted};
 use tidewater_protocol::policy::{FindCopies, GetPolicies, ListPolicies, WidenDirectory};
 use tidewater_protocol::quota::{GetRoom, ListOwners, ListQuotas, PurgeHistory};
-use tidewater_protocol::noted::{Note, Noted};
 use tidewater_protocol::read::{
     AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup,
     NameOpenFiles, Pin, Resolve, StatDir,
