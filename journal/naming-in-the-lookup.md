@@ -26,7 +26,7 @@ Nothing says that the *client* has to tell each of them, or that the telling nee
 A client has a *slot* at each set, and up to eight if its opens overlap. A note has the slot's id and a serial. It voids what the slot had, and may ask that the slot take the file that the lookup finds (`protocol/src/noted.rs`).
 
 - **The port drafts the reply like any lookup's, and holds it** until a majority have the name (`metadata/src/open_files/port.rs`). So the rules, the index and the cold rows know nothing of notes.
-- **A crowd's names leave behind the next ask**, to the peers that answered last, since a wake-up costs a peer far more than a name. A lone caller's leave at once.
+- **A crowd's names leave together**, within 400 µs or behind an ask, to the peers that answered last, since a wake-up costs a peer far more than a name. A lone caller's leave at once.
 - **The next lookup of any kind empties the slot.** Only if none comes within 250 ms does the client send a note by itself. Emptied slots go to the whole set, at most every 20 ms.
 - **A name only waits in a queue.** If its slot still has it after 400 ms, it becomes an ordinary list, which is stored and pinned. That is when a list was stored before.
 - **Only the first node has the client's connection.** The others ask for serials, as they do for an inherited list, and a hang-up counts as a later serial. The same question repairs a lost packet.
@@ -48,7 +48,7 @@ In the last run no list was sent at all, and taking notes was 0.6% of the server
 
 ## What it costs
 
-- In a crowd an open of a long file waits for one more round of the port, 1 to 2 ms.
+- In a crowd an open of a long file waits up to half a millisecond for other names, and then for one trip to a peer.
 - For a client that is stopped within half a second of an open, one connection now stands for its life, where two did. If something resets that connection while the node lives, the node takes the client for dead.
   If that node dies and the client is then killed, that one file keeps its room until `region_grace`, as for a machine without power.
 - A lookup that is sent twice can find a short file and then a long one. If the client takes the first answer, the long file stays in the slot until the client's next open there, or its end.
@@ -56,6 +56,7 @@ In the last run no list was sent at all, and taking notes was 0.6% of the server
 ## What failed
 
 - **The ids of the port's calls to its peers began at 2^63.** A packet keeps its epoch in those bits, so no answer was recognized, and every open waited 50 ms for its handler. All the tests passed, since the handler is right too. One now times the opens.
+- **Names that always waited for the next ask**, which costs no wake-up. At full size and 100,000 calls a second, the slowest 1% of `stat` took 9.5 ms and of opens 13, beyond their bound. The figures above are of that form.
 - **One slot for each set, and 100 ms for a handler to reach its peers.** Under a backlog a client's opens overlap and handlers are late, so half of the old namings came back just when they did most harm: 8,100 a second of 16,800.
 
 ## Tests
