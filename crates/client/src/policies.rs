@@ -250,10 +250,12 @@ impl<'a> Policies<'a> {
         if file.id == file.id.redacted() {
             return Err(Error::FsError(FsError::AccessDenied, found.time));
         }
-        let mut next = file.records().next().map(|_| 0);
+        // The id of a copy, or of a tiny file with a tail, is that of no record. Its home would take that for a lost one.
+        let Some(first) = file.records().next() else { return Ok(copies) };
+        let mut next = Some(0);
         while let Some(offset) = next {
             let tail = file.tail.map(|tail| (tail, offset));
-            let call = FindCopies { file: file.id, tail, seen: found.time.max(self.0.seen()) };
+            let call = FindCopies { file: first, tail, seen: found.time.max(self.0.seen()) };
             let (page, more) = self.0.call_replica(file.id.home().into(), &call).await?;
             copies.join(&page);
             next = more.filter(|&it| it > offset);

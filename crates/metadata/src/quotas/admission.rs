@@ -170,6 +170,7 @@ async fn reserve(
     for bid in bids {
         admission = place_bid(node, request, advice, &found, (bid, is_spared)).await?;
         if !matches!(admission, Admission::Refused(FsError::QuotaExceeded)) {
+            node.quotas.shortage.note_granted(&request.op);
             break;
         }
     }

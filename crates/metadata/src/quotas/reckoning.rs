@@ -49,15 +49,10 @@ pub async fn bids(node: &Node, request: &Mutation, facts: &[Fact]) -> Result<Vec
     }
     let exact = Charge { keeps, ..lasting.unwrap_or_default() };
     let generous = exact.clone().covering(whole.unwrap_or_default());
+    node.quotas.shortage.pace(op).await?;
     // A restore stores nothing new, and takes its bytes out of the history.
-    if !matches!(op, Op::Restore { .. }) {
-        if let Some(bytes) = generous.amounts.iter().map(|it| it.1.bytes).max().filter(|&it| it > 0)
-        {
-            node.quotas.shortage.pace(bytes).await?;
-        }
-        if counts_history(node) {
-            return Ok(vec![Bid { charge: generous, ignores_history: false }]);
-        }
+    if counts_history(node) && !matches!(op, Op::Restore { .. }) {
+        return Ok(vec![Bid { charge: generous, ignores_history: false }]);
     }
     let has_room = generous.amounts.iter().all(|it| it.1.fits_in(node.quotas.posted(it.0)));
     let all = (has_room && generous != exact).then_some(generous).into_iter().chain([exact]);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_protocol::policy::RegionSet;
 use tidewater_protocol::volume::{Health, RegionHealth};
+use tidewater_protocol::write::{NewContents, Op};
 use tidewater_protocol::{GroupId, RegionId, RpcError};
 use tokio::time::{Instant, sleep};
 
@@ -36,7 +37,7 @@ struct Known {
     short_regions: RegionSet,
     /// How many bytes of files can be saved before a region is short. Nothing if that is far off, or unknown.
     headroom: Option<u64>,
-    /// The bytes that this node has admitted in this period and the two before, which the last answer may lack.
+    /// The bytes that this node has let be saved below quotas in this period and the two before, which the last answer may lack.
     unseen: [u64; 3],
 }
 
@@ -45,11 +46,11 @@ impl Shortage {
         self.0.lock().short_regions.count() > 0
     }
 
-    /// Waits until the writes before this one of so many `bytes` are known not to have made a region short, or to have.
+    /// If `op` stores blocks, waits until the saves before it are known not to have made a region short, or to have.
     /// One job can fill the last tenth of a small cluster between two reports of its disks.
-    pub async fn pace(&self, bytes: u64) -> Result<(), RpcError> {
+    pub async fn pace(&self, op: &Op) -> Result<(), RpcError> {
         let deadline = Instant::now() + TIMEOUT;
-        while !self.is_on() && !self.0.lock().admit(bytes) {
+        while stored_bytes(op) > 0 && !self.is_on() && self.0.lock().may_be_short() {
             if Instant::now() >= deadline {
                 return Err(RpcError::Behind);
             }
@@ -57,16 +58,25 @@ impl Shortage {
         }
         Ok(())
     }
+
+    pub fn note_granted(&self, op: &Op) {
+        let unseen = &mut self.0.lock().unseen[0];
+        *unseen = unseen.saturating_add(stored_bytes(op));
+    }
 }
 
 impl Known {
-    fn admit(&mut self, bytes: u64) -> bool {
-        let unseen = self.unseen.into_iter().fold(0, u64::saturating_add);
-        let fits = self.headroom.is_none_or(|it| unseen <= it);
-        if fits {
-            self.unseen[0] = self.unseen[0].saturating_add(bytes);
-        }
-        fits
+    fn may_be_short(&self) -> bool {
+        self.headroom.is_some_and(|it| self.unseen.into_iter().fold(0, u64::saturating_add) > it)
+    }
+}
+
+/// A move, a copy or a link takes no room on the disks, whatever it is charged.
+fn stored_bytes(op: &Op) -> u64 {
+    let Op::Save { file, .. } = op else { return 0 };
+    match &file.contents {
+        NewContents::Stored(layout) | NewContents::Patched(layout, _) => layout.size(),
+        _ => 0,
     }
 }
 

@@ -176,6 +176,21 @@ fn a_job_that_rewrites_faster_than_disks_report_leaves_room_for_others() {
 }
 
 #[test]
+fn moves_into_a_quota_hold_up_no_save() {
+    check(0..1, Shape { disk_bytes: 8 << 20, ..shape(1, 3) }, async |shelf| {
+        let root = shelf.client(EAST);
+        limit(root, "/q", 10_000 * KB, 100).await;
+        put(root, "/0/large", 3000 * KB).await.unwrap();
+        pass_s(3).await;
+        let began = tokio::time::Instant::now();
+        root.rename("/0/large", "/q/large").await.unwrap();
+        put(root, "/q/f", 10 * KB).await.unwrap();
+        assert!(began.elapsed().as_millis() < 700, "they took {:?}", began.elapsed());
+        Ok(())
+    });
+}
+
+#[test]
 fn several_saves_are_let_through_only_if_each_will_fit() {
     check(0..1, shape(1, 3), async |shelf| {
         let root = rationed(shelf).await;
