@@ -180,6 +180,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [import](import.md): resuming with no state, and what becomes of an ACL
 - [datagrams](datagrams.md): tickets, sealed packets and repeats
 - [naming-in-the-lookup](naming-in-the-lookup.md): an open that tells a majority of its file in one request
+- [home-replicas](home-replicas.md): three caches that hold different rows. Measured, and not in the product
 - [client-fast-path](client-fast-path.md): what a call costs a quiet client
 - [one-trip-from-afar](one-trip-from-afar.md): a create that returns before the primary answers
 - [looking-at-callers](looking-at-callers.md): one look at a mount's caller for each request
