@@ -60,7 +60,6 @@ pub(crate) struct Shared {
     pub detector: Detector,
     pub write_port: crate::write_port::WritePort,
     pub backoff: Backoff,
-    pub lines: crate::deferral::Lines,
     pub hedges: crate::hedge::HedgeBudget,
     pub paths: PathCache,
     pub snapshots: SnapshotCache,

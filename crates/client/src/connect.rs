@@ -101,7 +101,6 @@ impl Client {
             detector,
             write_port: Default::default(),
             backoff: Default::default(),
-            lines: Default::default(),
             hedges: Default::default(),
             abandoned: Default::default(),
             all_cut_off: Default::default(),

@@ -17,7 +17,6 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use crate::abandoned::UnderWay;
-use crate::deferral::Entrant;
 use crate::error::answered;
 use crate::retry::Purpose;
 use crate::rewind::Era;
@@ -213,15 +212,7 @@ impl Client {
         let is_walked = matches!(request.op, Op::Save { .. })
             || request.detours().next().is_some()
             || request.dirs().any(|dir| !dir.via.is_empty());
-        // A lease must not run out in the line, and a save with blocks has waited there before it stored them.
-        let may_wait =
-            !is_upkeep && !matches!(&request.op, Op::Save { file, .. } if file.layout().is_some());
-        let mut entrant = may_wait
-            .then(|| Entrant::new(self, request.group(self.shared.routing.shards), deadline));
         loop {
-            if let Some(entrant) = &mut entrant {
-                entrant.wait().await?;
-            }
             let era = self.era();
             if is_walked && era != made_in {
                 return Err(FsError::StalePath.into());
@@ -246,13 +237,6 @@ impl Client {
             let under_way = UnderWay::new(self, request);
             let outcome = self.send_message(request, true, deadline).await;
             under_way.end(outcome.as_ref().is_err_and(Error::may_have_applied));
-            match (&outcome, &mut entrant) {
-                (&Err(Error::Refused(RpcError::Deferred { pause_ms })), Some(it)) => {
-                    it.handle_deferral(pause_ms)
-                }
-                (Ok(_), Some(it)) => it.handle_outcome(),
-                _ => {}
-            }
             match outcome {
                 // It was dated by a time that the cluster has lost.
                 Err(Error::Refused(_) | Error::RetryLater(_))

@@ -9,7 +9,6 @@ use tidewater_protocol::write::{AwaitTurn, RequestId};
 use tidewater_protocol::{RpcError, ShardId, Time};
 use tokio::time::Instant;
 
-use crate::deferral::Entrant;
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Result};
 
@@ -35,22 +34,13 @@ impl Client {
             deadline_after(self.timeout),
         );
         let mut retry = self.retry(Purpose::Write, deadline);
-        let mut entrant = Entrant::new(self, home.into(), deadline);
         loop {
-            entrant.wait().await?;
             let route = self.choose(home.into(), &self.retry(Purpose::Read, deadline));
             self.count_request();
             match retry.attempt(&route.peer, &call).await {
-                Err(deferral @ RpcError::Deferred { pause_ms }) => {
-                    entrant.handle_deferral(pause_ms);
-                    retry.recover(deferral, 1).await?
-                }
-                Ok(()) => {
-                    entrant.handle_outcome();
-                    return Ok(began.elapsed());
-                }
+                Err(deferral @ RpcError::Deferred { .. }) => retry.recover(deferral, 1).await?,
                 // The save will meet any other trouble, and knows what to make of it.
-                Err(_) => return Ok(began.elapsed()),
+                _ => return Ok(began.elapsed()),
             }
         }
     }
