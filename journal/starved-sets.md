@@ -41,6 +41,26 @@ Other work took 1.7 and 0.5 of the ten cores in the runs before, and 0.1 and 0.3
 
 The second and the fourth have unit tests, and were not measured.
 
+## A deferral still makes a slow write dearer
+
+This is **not mended**. One machine shows it: `scripts/bench-crowd BINARY --regions 1 --server-cores 3 --clients 8000 --scale 0.05 --writes 60 --rates 10000 --connected --timeout 10s`.
+The nodes deferred 37,000 calls a second, and about 100 of the load's 7,800 writes a second were done. No group changed its leader, now that consensus has its own threads.
+
+A gate's pause is at most 4 s, each of a client's 16 open writes comes back by itself, and each halves its pause toward its deadline. So the deferrals grow with the crowd, whatever the gate can admit.
+
+"Experiment: hold a client's other writes back while one is deferred" gives each client a congestion window for each set. One run each, of one build:
+
+| | Without | With |
+|---|---|---|
+| Moves, publishes and removes done, a second | 11; 13; 30 | 84; 78; 140 |
+| Writes that ended unknown | 77,007 | 13,127 |
+| Requests for each call served | 15.6 | 8.1 |
+| Median `stat`, ms | 87 | 11 |
+| Groups that changed their leader | 87 | 258 |
+
+So it helps, and the collapse goes on. The storage nodes took 1.3 of the 3 cores, and in a profile their largest part was erasing the blocks of publishes that had been given up.
+It changes the path of every write, and has no test yet, so it is only in the history.
+
 ## Not built
 
 - **Shedding by two nodes of three.** We meant to, until the counts showed that the third had been full.

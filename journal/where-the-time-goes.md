@@ -247,3 +247,13 @@ One machine can show that a set steps around a starved node, but it cannot offer
 3. Does a power cut of two whole sets under load lose anything that was confirmed, and is the primary back within 30 s of their start? What does a minute's cut of a region cost?
 
 A trial on 22 machines comes first, with one set in each of two regions and the same load on each node. It tries the scripts, and says whether 5 cores are enough for a machine.
+
+### The trial
+
+The build had [the changes for starved sets](starved-sets.md). The tree had 3 million files, and there were 20,000 clients. It took 23 core-hours, and no answer was wrong.
+
+- **Five cores will do.** 179,957 of 180,000 calls a second were served for 40 s, which is 18,000 for each metadata node, and none failed. Hosts took 2.6 and 2.2 cores from one node of each set, and those kept 7,000 each.
+- **A power cut of all five voters** at 90,000 a second lost nothing, by the audit. The primary served again 10 s after their start.
+- **A node cannot live in a third of a store of this size.** The full run's stores have about 1.3 GB. Under a limit of 420 MB, with a `cache` of 82 MB, a node's own memory grew to 330 to 400 MB while the clients connected.
+  The kernel then evicted its code: voters spent all of their cores in the kernel, read up to 2 GB a second, and the primary was unreachable. That happened in both of two tries. Nothing was killed.
+  So the capped run allows each node 350 MB for itself, on top of the third.
