@@ -79,6 +79,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [export](export.md): one writer of local trees
 - [audit-of-policies-and-backups](audit-of-policies-and-backups.md): the new rounds, and every run before the release
 - [fifth-review-of-changed-tests](fifth-review-of-changed-tests.md): the tests that changed since `b0b17178`
+- [sixth-review-of-changed-tests](sixth-review-of-changed-tests.md): those that changed with the work on speed and floods
 
 ## Metadata
 

@@ -50,6 +50,7 @@ In the last run no list was sent at all, and taking notes was 0.6% of the server
 
 - In a crowd an open of a long file waits up to half a millisecond for other names, and then for one trip to a peer.
 - For a client that is stopped within half a second of an open, one connection now stands for its life, where two did. If something resets that connection while the node lives, the node takes the client for dead.
+  That is no cost but an open bug, [6220](bugs/6220-a-reset-connection-drops-a-stopped-readers-file.md).
   If that node dies and the client is then killed, that one file keeps its room until `region_grace`, as for a machine without power.
 - A lookup that is sent twice can find a short file and then a long one. If the client takes the first answer, the long file stays in the slot until the client's next open there, or its end.
 
