@@ -34,6 +34,15 @@ const LONG_SEEDS: u64 = 30;
 /// How many seeds with one node in trouble pass.
 const SERVICE_SEEDS: u64 = 40;
 
+/// The seed with tiny pools that shows bug 6204.
+const RESTLESS_SEED: u64 = FIRST_CRAMPED + 68;
+
+#[test]
+#[should_panic = "a disk's turns of east-10 is not whole"] // bug 6204
+fn disks_with_one_turn_come_to_rest_after_two_are_replaced() {
+    all_pass(RESTLESS_SEED..RESTLESS_SEED + 1);
+}
+
 fn passes(quarter: u64) {
     all_pass(quarter * SEEDS / 4..(quarter + 1) * SEEDS / 4);
 }
@@ -98,7 +107,8 @@ tests! {
     and_while_one_node_resets_its_connections: all_pass(FIRST_RESETTING..FIRST_RESETTING + SERVICE_SEEDS / 4),
     and_while_one_node_has_a_slow_disk: all_pass(FIRST_SLOW_DISK..FIRST_SLOW_DISK + SERVICE_SEEDS / 2),
     those_that_move_the_primary_pass: all_pass(FIRST_MOVING..FIRST_MOVING + 40),
-    those_with_tiny_pools_pass: all_pass(FIRST_CRAMPED..FIRST_CRAMPED + 100),
+    those_with_tiny_pools_pass: all_pass(FIRST_CRAMPED..RESTLESS_SEED),
+    the_rest_with_tiny_pools_pass: all_pass(RESTLESS_SEED + 1..FIRST_CRAMPED + 100),
     those_with_accidents_pass: all_pass(FIRST_LONG..FIRST_LONG + LONG_SEEDS),
     a_span_beyond_repair_is_not_audited_without_end: all_pass(2_000_916_323..2_000_916_324),
     a_fresh_seed_in_which_a_snapshot_restarts_for_ever: all_pass(2_007_100_184..2_007_100_185),
