@@ -13,7 +13,7 @@ With 40,000 clients, three times the capacity for 10 s failed 400,000 calls, or 
 
 ## The limit
 
-A packet costs a port about 9 µs to take in and answer, and a call 5 µs more. With one packet under way for each client, 4,400 clients are a queue of 0.4 s at one call a packet, and of 3.7 s at twelve. No work is wasted, and the calls get cheaper as the queue grows. All that is missing is a way to tell the client that its node lives.
+By our estimate a packet costs a port about 9 µs to take in and answer, and a call 5 µs more. With one packet under way for each client, 4,400 clients are a queue of 0.4 s at one call a packet, and of 3.7 s at twelve. No work is wasted, and the calls get cheaper as the queue grows. All that is missing is a way to tell the client that its node lives.
 
 ## The design
 
@@ -43,7 +43,8 @@ A receipt needs a backlog of 32 packets, so that a pause is not taken for a queu
 | The same with no free hedge; the host took cores | 41,477 | 1.30 | 18, 9, 9, 10, 28, 52 | 88 | 141 |
 | Receipts at 300 ms, a window of 1 s, no free hedge | **0** | 1.09 | 33, 27, 38, 69, 138, 163 | 139 | 77 |
 | At most 64 receipts a round and none for the rest; a free hedge | 558 | 1.90 | 24, 19, 22, 30, 41, 63 | 115 | 143 |
-| The same with no free hedge, and a burst of 128 writes | 0 | 1.63 | 32, 42, 59, 101, 109, 128 | 133 | 103 |
+| The same with receipts at 300 ms | 1,945 | 1.90 | 24, 18, 16, 20, 29, 51 | 126 | 151 |
+| At most 64 receipts at 50 ms, no free hedge, and a burst of 128 writes | 0 | 1.63 | 32, 42, 59, 101, 109, 128 | 133 | 103 |
 | **As it is now** | **0** | 1.21 | 22, 9, 19, 68, 102, 124 | 118 | 100 |
 | Receipts at 50 ms, and a burst of 128 writes | 0 | 1.15 | 22, 10, 38, 108, 105, 138 | 123 | 91 |
 | Rounds that serve 96 calls beside 96 receipts, and that burst | 0 | 1.65 | 34, 42, 32, 46, 53, 55 | 133 | 118 |
@@ -69,4 +70,6 @@ The switches are in the commits whose subjects begin with "Experiment: switches"
 - **The onset.** The ports get 1.1 of the four cores, and every client's first two or three packets hold one call each.
 - **Writes.** Four cores serve 16,000 calls a second with ten times the writes, of which 2,080 are writes. In the flood the reads take the cores, so some 60,000 writes are left at its end. They are then served at 1,800 a second, beside 6,000 to 8,000 deferrals, and the last wait longer than their 30 s. 7,958 failed, 40 of them as unknown.
 - **Another user's flood** failed no call of the light user, whose median `stat` took 110 to 190 ms. But `status` named a node as down.
-- In two of those runs, and in two of nine floods of reads, one voter's groups changed their leader.
+- **Leaders still change.** A third of the groups did in both runs of another user's flood, and in two of nine floods of reads, among them the row "As it is now". So did 42 in one of two floods of writes. The cause is not known. Our guess is that a node whose queue is twice its peers' passes for [an outlier](outliers.md), since waits now run to seconds. To cap the mean that nodes compare at 100 ms is left to try.
+
+**Not run:** any of this in turn with b8b6e82a, the main job at its peak, `check` after a flood, a crowd of 0.3.0's clients, the rows `bytes`, `starved`, `cold`, `cut` and `set-down`, and a flood under a limit on memory.

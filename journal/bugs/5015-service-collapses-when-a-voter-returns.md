@@ -8,6 +8,8 @@
 
 **Cause.** Not known. Holding the groups back only moved the collapse, and so did sparing the writers their dials to the new leader.
 
+**Since [receipts](../receipts.md) and the clients' one timeout,** that test serves 100% in every second on its usual seed, and so do those of 4,000 clients. Other seeds, and the start at full size, have not been run.
+
 **Fix left to try.** Spread the hand-back, and the clients' dials, over time.
 
 **Test.** `5015-service-collapses-when-a-voter-returns.py` is expected to fail. It has 500 clients on loopback, and has not shown the bug.
