@@ -257,3 +257,85 @@ The build had [the changes for starved sets](starved-sets.md). The tree had 3 mi
 - **A node cannot live in a third of a store of this size.** The full run's stores have about 1.3 GB. Under a limit of 420 MB, with a `cache` of 82 MB, a node's own memory grew to 330 to 400 MB while the clients connected.
   The kernel then evicted its code: voters spent all of their cores in the kernel, read up to 2 GB a second, and the primary was unreachable. That happened in both of two tries. Nothing was killed.
   So the capped run allows each node 350 MB for itself, on top of the third.
+
+### `e92c1375`
+
+**2,010,602 calls a second were served for two minutes, with no failed call and no wrong answer.** That is one run, with all data in memory, on calm hosts, and far outside the wait bounds. With little memory the job collapsed.
+
+**The size.** 236 machines of 5 cores, which is a sixth more cores than the fourth run had. Each region had seven sets of five, 16 storage nodes, and 27 or 28 machines that only made load. The tree, the clients and their timeout were as before,
+and so was the kind of build. We had reckoned on eight sets, from the 21,000 reads a node that had nearly held at 1,500,000. A start of that size was refused, so this is neither the shape that we chose nor shown to be the smallest.
+
+**What was selected.** Each machine ran a loop for 4 s. Of each region's first 51 the 35 quickest became metadata nodes, and in the primary the five best became the first set. The ten that were to lose power were taken as they came.
+The load was dealt out by that speed, in 450 parts: two to five for a machine of the load, and up to three for a storage node's. One machine, which could not be given its files, was dropped before the first run. Nothing was changed after a run.
+
+These are all the runs, in their order. [measurements/machines](measurements/machines/e92c1375.txt) has their tables. Waits are the median and the slowest 1% in ms. No answer was wrong in any.
+
+| | Offered | For | Served | Failed; never sent | `stat`, east | west | north | Move, east | Audit |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 2,010,000 | 120 s | **2,010,602** | **none** | 44 / 292 | 24 / 154 | 26 / 141 | 110 / 594 | passed |
+| 2 | the same, with little memory | | **never began** | | | | | | |
+| 3 | the same, capped only once the clients had connected | 120 s | **115,519** | 2.4 million; 240 million | 48,200 / 122,000 | 51,100 / 125,000 | 41,100 / 122,000 | 50,000 / 139,000 | did not end |
+| 4 | 1,000,000; two sets lose power, then the north is cut off | 115 s | 992,886 | 810,882; 0 | 2,160 / 41,600 | 14 / 151 | 12 / 105 | 2,960 / 45,300 | **passed** |
+
+### The table of the first run
+
+| | Measured | The limit | How the limit was counted |
+|---|---|---|---|
+| The job of 240 million calls | **119 s**, at the rate that was offered. No second had fewer than 1,987,000, and no higher rate was tried | at most 62 s | The bare echo of 84 machines |
+| A typical `stat` | 44 ms in the primary; 24 and 26 elsewhere | 13 ms | Two round trips. A bare echo beside the load took 5 to 7 ms |
+| The slowest 1% | 292 ms; 154 and 141 | 31 to 34 ms | The bare echo's |
+| A typical move | 110 ms; 316 and 359 | 26 ms; 86 and 126 | Four such round trips, and one to the primary |
+
+| | Half of the machines | 90% | The last | Why it was last |
+|---|---|---|---|---|
+| Making the tree | 244 s | 244 | 244 | No tail |
+| Connecting | 36 s | 43 | 52 | It was afar, as all the late ones were. We did not find out more |
+| Typical `stat` | 26 ms | 44 | 60 | A slower processor: its clients took 2.0 cores, against 1.3 |
+| Slowest 1% | 150 ms | 287 | 452 | It was in the primary, and its host took 1.3 of its cores |
+| The audit | 1.7 s | 2.6 | 3.0 | Waiting for the last calls |
+
+| Share of the cores | Computing | In the kernel | The tunnel | Taken by the host | Idle | Other |
+|---|---|---|---|---|---|---|
+| Metadata, in the primary | 24% | 11% | 28% | 4% | 24% | 9% |
+| Metadata, elsewhere | 19% | 9% | 27% | 5% | 31% | 9% |
+| Storage and load | 15% | 13% | 27% | 7% | 31% | 7% |
+| Load alone | 17% | 8% | 22% | 6% | 41% | 6% |
+
+Some task of a metadata machine waited for a disk during 8 to 9% of the time. A read spent 37 ms in a voter and 19 in a learner. A voter's port ran for 0.5 cores and waited for a core for 0.9, and the tunnel's threads waited for 4.3.
+So a call mostly waits for threads to be run, on its own node and on the way to a peer. The tail of machines is gone: the last one's typical `stat` took 2.3 times the median's, against 735 times in the fourth run.
+The slowest 1% of moves from afar took 5.4 and 6.5 s. The longest waits, of up to 14 s, were all in the first ten seconds.
+
+**This does not say what made the difference.** The sets, the dealing of the load, the code and the hosts all changed. Hosts took 5% of the metadata machines' cores, against 8 to 10%, and from the worst 1.6 cores, against 3.1.
+No voter gave up its groups, and 47 of the 105 nodes shed readers at some time. So the changes for starved sets were hardly tried here.
+
+### With little memory
+
+A store had 1,530 MB, and 600 in a first set. Each metadata node was started again with a `cache` of a sixth of its store, and its cgroup's limit was a third of the store and 350 MB. **That is more than the question allows, and it was too little.**
+
+- In the second run 84 of the 86 machines afar could not make their clients' first files: a write ended unknown, since "the primary region cannot be reached". No node was down. We take it for learners that fell seconds behind.
+- For the third the limit was lifted until the clients had connected. On 14 nodes, 13 of them in first sets, it could not be set again, since the node's own memory was above it by then.
+- On the other sets a node's own memory was 747 MB at the median, of a limit of 860, where its `cache` was 255. That left 78 MB for the kernel's cache, and under 30 on 20 nodes in all.
+  A metadata machine read 205 to 250 MB a second, for 4,000 calls. The worst spent 3.9 of their 5 cores in the kernel and 0.05 computing, as in the trial, where the kernel was evicting their code. One node was killed for want of memory.
+
+So what was measured is a node that outgrows its limit, and not the cost of a cold read. Under 5,300 clients and a backlog, a node takes about 500 MB beside its `cache`, and nothing ties that to the memory that it has. We did not find out what holds it.
+That would be a small part of a third of the user's stores. To ask the question again takes stores of 5 GB or more.
+
+### The power cut, and the cut of a region
+
+All ten voters of two sets of the primary lost power and their unsynced writes in second 12, and were started in second 24, with their marks in shared memory removed. Neither set was the coordinator's.
+
+- **Nothing that was confirmed was lost**, as far as the load's audit can tell: all 130 machines' ledgers matched the tree. `check` was not run.
+- **The primary was back 25 s after their start**, against 150 s in the fourth run. Nearly all of that was the nodes' own recovery, which took 10 to 23 s.
+  Its clients had their usual rate 30 s after the start, and had worked off their backlog after 56 s. Meanwhile 201,628 of their calls had been told to retry, mostly for having waited 30 s.
+- The other regions went on reading. Their writes failed for those 37 s, though five of the seven sets were up.
+- The north was cut off from second 60 to 114. It served its reads at the full rate, its writes were refused or left unknown, and no call failed in the west. Its audit ended 12 s after the cut.
+
+In all, 585,611 writes were refused and 23,643 left unknown.
+
+### What stands in the way
+
+1. **A node's own memory**, as above.
+2. **The wait bounds.** All 33 were missed. A bare echo's slowest 1% is three times the bound here, and ours is four to nine times the echo's.
+3. **[Deferred writes](starved-sets.md#a-deferral-still-makes-a-slow-write-dearer)** still collapse once a set is beyond its capacity. The first run stayed below that.
+
+The trial, the start that was refused and this cluster took 23, 48 and 522 core-hours.
