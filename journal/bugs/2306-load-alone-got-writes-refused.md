@@ -31,3 +31,5 @@
 **A third fix.** A port that was 50 ms behind deferred every packet and served none, and a client's window opened again after 250 ms. A port now keeps each packet and sends a receipt: [receipts.md](../receipts.md) has the design, its losers and its costs. A flood of reads then fails no call. The tests are `a_crowd_is_served_in_every_second_of_a_flood_and_no_call_fails` and `a_flood_that_outlasts_its_timeout_is_still_served`.
 
 **Still open.** A flood of writes fails those that wait longest, and leaves a few unknown. The simulator's `a_queue_of_calls_makes_nobody_dial` counts one dial, and is expected to fail.
+
+Far beyond the capacity, [deferred writes collapse](../starved-sets.md#a-deferral-still-makes-a-slow-write-dearer): about 100 of 7,800 a second were done. A window in the client helped, and did not end it.

@@ -37,3 +37,5 @@ It grows by about 5 MB a second for the first 70 s. It had not fallen 13 s after
 **Left to try.** The guess is that the memory is free, but stays in the heaps of a hundred blocking threads, each of which has once made a flush. Count live bytes in the allocator to tell. If so, flush on one thread.
 
 **Test.** `5013-node-takes-more-memory-beside-its-cache.py` is expected to fail.
+
+**On many machines** a crowd made each node take about 500 MB beside its `cache`, and [the job collapsed](../where-the-time-goes.md#with-little-memory) under a limit that left less. What holds that memory is not known, and no test has a crowd.
