@@ -220,6 +220,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [review-of-changed-tests](review-of-changed-tests.md): a review of the changed tests, and the save rules in everyday use
 - [the-crowd-after-datagrams](the-crowd-after-datagrams.md): 40,000 clients at 200,000 calls a second, and a collapse
 - [the-crowds-stalls](the-crowds-stalls.md): why long runs missed their bounds, and what each repair gained
+- [the-aged-cluster](the-aged-cluster.md): the main job with a tenth of the store in memory, before and after, and what stands in the way
 - [stalls-on-a-real-disk](stalls-on-a-real-disk.md): a load that shared a core with interrupts, waits for cores, and two locks
 - [where-the-crowds-time-goes](where-the-crowds-time-goes.md): a profile at full size, and what came of it
 - [separate-machines](separate-machines.md): real power cuts, lost packets, and growth with the replica sets
